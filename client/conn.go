@@ -178,6 +178,13 @@ func (c *Conn) session(ctx context.Context, credential string) (*session, error)
 	}
 }
 
+// lastSession returns the session that was opened last. Its life ends with the connection.
+func (c *Conn) lastSession() *session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current
+}
+
 // retry runs attempt until it succeeds, fails for good, or ctx ends.
 func (c *Conn) retry(ctx context.Context, attempt func() error) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -24,6 +26,10 @@ const (
 // ErrNotInForce marks a saved tally that is no ground for acting now: it has expired, it is unconfirmed, or it was opened
 // under clocks that ran ahead, and its time has not come.
 var ErrNotInForce = errors.New("the tally is not in force")
+
+// ErrOvertaken means that a motion was not saved, and was not proposed again, since a later one of the same agent has had a round.
+// The last tally is the one in force, so call Decide again only if this motion should follow that one.
+var ErrOvertaken = errors.New("the motion was overtaken")
 
 // InForce returns nil only if a result is a saved tally that may be acted on at the given time.
 // It takes the host's word: package verify checks the evidence.
@@ -45,6 +51,7 @@ func InForce(r *Result, now time.Time) error {
 // the last attempt can never be saved, so its attempts never save two tallies. Voters refuse a saved id, within spec/limits.md.
 // While a round is overdue, its fate is unknown, or its tally is unconfirmed and has not expired, Decide waits, so give it a context that ends.
 // A tally that is not in force, such as that of an id which was saved long ago, comes with ErrNotInForce.
+// An agent's motions are saved in the order in which they reached its host, but for urgent ones. Where that is no longer possible, Decide returns ErrOvertaken.
 func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 	result, err := a.decide(ctx, p)
 	timedOut := result == nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
@@ -63,15 +70,25 @@ func (a *Agent) decide(ctx context.Context, p *Proposal) (*Result, error) {
 		return nil, err
 	}
 	var failure error
+	connection, lastRound := a.conn.lastSession(), uint64(0)
 	for {
+		// A host that was away may have lost its disk, and with it the order of its proposals.
+		if lastRound != 0 && connection.life.Err() != nil {
+			if err := a.checkNotOvertaken(ctx, p, lastRound); err != nil {
+				return nil, errors.Join(err, failure)
+			}
+		}
 		t, err := a.attempt(ctx, p)
+		if connect.CodeOf(err) == connect.CodeAborted {
+			err = fmt.Errorf("%w: %w", ErrOvertaken, err)
+		}
 		if err != nil && failure != nil {
 			return nil, errors.Join(err, failure)
 		} else if err != nil {
 			return nil, err
 		}
 		result, err := t.await(ctx, &f)
-		failure = cmp.Or(t.failure, failure)
+		failure, lastRound = cmp.Or(t.failure, failure), cmp.Or(t.round, lastRound)
 		if err == nil {
 			result, err = t.awaitConfirmation(ctx, result)
 		}
@@ -82,6 +99,34 @@ func (a *Agent) decide(ctx context.Context, p *Proposal) (*Result, error) {
 			return result, InForce(result, slices.MaxFunc([]time.Time{result.GetLearned().AsTime(), a.hostTime(ctx)}, time.Time.Compare))
 		}
 	}
+}
+
+// checkNotOvertaken returns nil once the slots after a motion's round are known to have no other of this agent's.
+func (a *Agent) checkNotOvertaken(ctx context.Context, p *Proposal, round uint64) error {
+	who, err := a.Describe(ctx)
+	for next, present := round+1, who.GetPresentSlots()[p.GetAuthority()]; err == nil && next <= present; {
+		var results []*Result
+		from := next
+		results, err = a.Slots(ctx, p.GetAuthority(), from, uint32(min(present-from+1, slotsAtOnce)))
+		for _, r := range results {
+			m := r.GetMotion()
+			if m != nil && m.GetProposer() == who.GetAgent() && m.GetId() != p.GetId() {
+				return fmt.Errorf("%w: this agent's %q has had a round since, in slot %d", ErrOvertaken, m.GetId(), r.GetSlot())
+			}
+			unknown := m == nil && (r.GetState() == CatchingUp || r.GetState() == Overdue)
+			if r.GetSlot() == next && !unknown {
+				next++
+			}
+		}
+		if err == nil && next == from {
+			select {
+			case <-ctx.Done():
+				err = fmt.Errorf("slot %d may have a later motion of this agent: %w", next, ctx.Err())
+			case <-time.After(rereadAfter):
+			}
+		}
+	}
+	return err
 }
 
 // hostTime is the latest that the host's clock can show, since that timed the round. If the host does not say, it is this machine's.
@@ -102,6 +147,8 @@ type attempt struct {
 	agent *Agent
 	// Its round lies in a slot from first to last, if it has one. first moves up as slots are ruled out.
 	first, last uint64
+	// round is the slot in which it is known to have opened, or 0.
+	round uint64
 	// quietFor is how long to wait for an event before the slots are read.
 	quietFor time.Duration
 	repeated bool
@@ -116,7 +163,7 @@ func (a *Agent) attempt(ctx context.Context, p *Proposal) (*attempt, error) {
 	}
 	opening, err := a.Propose(ctx, p)
 	if err == nil {
-		t := &attempt{Proposal: p, agent: a, first: opening.GetSlot(), last: opening.GetSlot(), repeated: opening.GetRepeated()}
+		t := &attempt{Proposal: p, agent: a, first: opening.GetSlot(), last: opening.GetSlot(), round: opening.GetSlot(), repeated: opening.GetRepeated()}
 		// A repeated id is answered with its earlier round, whose event may be gone.
 		if !t.repeated {
 			t.quietFor = min(time.Until(opening.GetDeadline().AsTime()), time.Minute)
@@ -164,7 +211,7 @@ func (t *attempt) await(ctx context.Context, f *follower) (*Result, error) {
 			// A failure without evidence is only of the round that this host opened.
 			case r.GetState() == Saved, r.GetState() == Empty, r.GetState() == Failed && (ours || len(r.GetEvidence()) > 0), r.GetGivenUp() && ours:
 				if t.first++; ours {
-					t.failure = fmt.Errorf("its round in slot %d failed: %s", r.GetSlot(), r.GetReason())
+					t.round, t.failure = r.GetSlot(), fmt.Errorf("its round in slot %d failed: %s", r.GetSlot(), r.GetReason())
 				}
 			}
 		}

@@ -209,6 +209,19 @@ func TestDecideProposesAgainOnlyWhenItsRoundCanNeverBeSaved(t *testing.T) {
 	}
 }
 
+func TestDecideLetsNoRetryFollowALaterMotionThatItsHostHasForgotten(t *testing.T) {
+	own, others := in(6, client.Saved, "shed"), in(6, client.Saved, "shed")
+	others.Motion.Proposer = "another agent"
+	for later, overtaken := range map[*client.Result]bool{own: true, others: false} {
+		crash := answer{results: []*client.Result{in(5, client.Failed, "m"), later}, present: 7}
+		_, agent := startScripted(t, crash, opens(8, in(8, client.Saved, "m")))
+		result, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"})
+		if errors.Is(err, client.ErrOvertaken) != overtaken || (result == nil) != overtaken {
+			t.Errorf("after a motion of %q, Decide returned %v, %v", later.GetMotion().GetProposer(), result, err)
+		}
+	}
+}
+
 func TestDecideSaysSoWhenItsTallyIsNotInForce(t *testing.T) {
 	expired, early, skewed := in(5, client.Saved, "m"), in(5, client.Saved, "m"), in(5, client.Saved, "m")
 	expired.Expires = timestamppb.New(time.Now().Add(-time.Second))

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 
+	"connectrpc.com/connect"
+
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -33,4 +35,14 @@ func (a *Agent) Unjudged(ctx context.Context, authority string) ([][]byte, error
 func (a *Agent) OldestSlot(ctx context.Context, authority string) (uint64, error) {
 	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, &qmeshv1.ListSlotsRequest{Authority: authority, Extent: true})
 	return list.GetOldestSlot(), err
+}
+
+// ChallengeVoters returns the voters' signed word on which slots may hold a tally. verify.NewChallenge makes the question, and Network.Testimony checks the answers.
+// It tries once, since a late answer is of no use. A host of version 6 gives the code `unimplemented`.
+func (a *Agent) ChallengeVoters(ctx context.Context, challenge *qmeshv1.Challenge) (*qmeshv1.Testimonies, error) {
+	response, err := a.rpc().ChallengeVoters(ctx, connect.NewRequest(challenge))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	pilot "github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
@@ -208,6 +209,29 @@ func awaitSilence(t *testing.T, alert string) {
 	})
 }
 
+// wantDashboardFilled wants each panel to have had something to show, with the labels that its legend names.
+func wantDashboardFilled(t *testing.T) {
+	var dashboard struct {
+		Panels []struct {
+			Title   string
+			Targets []struct{ Expr, LegendFormat string }
+		}
+	}
+	must(t, json.Unmarshal(tooltest.Must(os.ReadFile("../packaging/dashboard.json")), &dashboard))
+	queries := 0
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			for _, label := range regexp.MustCompile(`{{(\w+)}}`).FindAllStringSubmatch(target.LegendFormat, -1) {
+				queries++
+				hosttest.Eventually(t, fmt.Sprintf("the panel %q to show a %s", panel.Title, label[1]), func() bool {
+					return slices.ContainsFunc(query("last_over_time(("+target.Expr+")[30m:2s])", label[1]), func(value string) bool { return value != "" })
+				})
+			}
+		}
+	}
+	t.Logf("the dashboard has %d labels in its legends", queries)
+}
+
 // bareMachine has no release staged.
 type bareMachine struct{ pilot.Machine }
 
@@ -251,7 +275,8 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 			time.Sleep(500 * time.Millisecond)
 			for _, name := range firing() {
 				if !fired[name] {
-					t.Log("fired:", name, query(fmt.Sprintf("ALERTS{alertname=%q}", name), "authority"))
+					series := fmt.Sprintf("ALERTS{alertname=%q}", name)
+					t.Log("fired:", name, strings.Fields(strings.Join(append(query(series, "authority"), query(series, "host")...), " ")))
 				}
 				fired[name] = true
 			}
@@ -299,10 +324,16 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 		notice.Number, notice.Switch = 99, manifest.Switch{From: sim.Release("5"), To: sim.Release("6"), At: time.Now().Add(time.Hour)}
 		n.Upgrade.Start(bareMachine{}, pilot.Record{Notice: notice})
 	})
+	mesh.Do("b", func(n *node.Node) { // As if most hosts had sent it false shares.
+		for host := range core.HostID(len(body.Hosts)) {
+			n.Env.Mishaps.Fire(core.Mishap{Kind: core.FalseShare, Count: 1, Path: core.Path{n.Env.Self, host}})
+		}
+	})
 	mesh.Stop("j")
 	mesh.Stop("k")
 	mesh.Convict("d", "a")
 	draft := mesh.Chain.Latest().Next(time.Now(), "one that the far host never gets")
+	draft.Avoided = []manifest.HostID{6}
 	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
 	conn, _ := mesh.Dial("a")
 	admin := client.Service(conn, mesh.Secrets[0].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
@@ -329,6 +360,15 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	mesh.Do("a", func(n *node.Node) { n.Quarantine.Report(guilt) })
 	await("QmeshCulpritUnsettled", "QmeshHandoverWaits")
 
+	mesh.Do("a", func(n *node.Node) { // As if the link to f had been cut.
+		n.Env.LinkUp.Watch(func(peer core.HostID) {
+			if peer == 5 {
+				n.Env.Links.Reset(peer)
+			}
+		})
+		n.Env.Links.Reset(5)
+	})
+	wantDashboardFilled(t)
 	if fired["QmeshNoHostInView"] && tooltest.Idle() {
 		t.Error("no host was said to be in view while the office was")
 	}

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -202,15 +200,12 @@ func TestNoCommandPassesOverAHoleInAnArchive(t *testing.T) {
 
 func TestFollowersGoOnAfterAGapThatPruningLeft(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("python3"); err != nil {
-		tooltest.Missing(t, "Python 3")
-	}
 	s, interest := startFourVoters(t, 3*time.Second), &client.Interest{Results: true}
 	_, token := s.Dial("b")
-	python := harness.Start(t, []string{"QMESH_CREDENTIAL=" + token}, "python3", filepath.Join(harness.Root(), "examples/python/agent.py"),
-		"--qmesh", harness.Build(t, "cmd/qmesh"), "--network", s.Chain.Latest().NetworkID().String(), "--feeder", "7", "--socket", s.Socket("b"))
-	python.Await("ready")
-	python.Pause()
+	python := example{t, "Python", t.TempDir(), s.Socket("b"), token, s.Chain.Latest().NetworkID().String(), "no meter"}
+	first := python.start("7")
+	first.Await("ready")
+	killChild(first)
 	for events := range s.Agent("b").Follow(hosttest.Context(t), interest) {
 		interest.Cursor = events.GetCursor()
 		break
@@ -219,23 +214,23 @@ func TestFollowersGoOnAfterAGapThatPruningLeft(t *testing.T) {
 	s.save("second")
 	s.upTo("second")
 	s.pruneAll()
-	python.Signal(syscall.SIGCONT)
-	python.Await("going on")
-	later, gaps := s.save("later"), 0
-	python.Await("the breaker stays")
-	for events, err := range s.Agent("b").Follow(hosttest.Context(t), interest) {
+	later, gaps, wentOn := s.save("later"), 0, false
+	for events, err := range s.Agent("b").Follow(hosttest.Context(t), interest) { // The gap may be told after a later round.
 		if errors.Is(err, client.ErrGap) {
 			gaps++
-			continue
+		} else {
+			must(t, err)
 		}
-		must(t, err)
-		if slices.ContainsFunc(events.GetResults(), func(r *client.Result) bool { return r.GetSlot() == later.GetSlot() }) {
+		wentOn = wentOn || slices.ContainsFunc(events.GetResults(), func(r *client.Result) bool { return r.GetSlot() == later.GetSlot() })
+		if wentOn && gaps > 0 {
 			break
 		}
 	}
 	if gaps != 1 {
 		t.Errorf("the follower was told of %d gaps", gaps)
 	}
+	hosttest.WinAtLast(t, s.Agent("a"), &client.Proposal{Authority: "main", Id: "order", Body: []byte("feeder 7"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
+	python.start("7").Await("OPENING")
 }
 
 // retold is a host whose listings are changed on their way.

@@ -21,7 +21,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-const guideDeadline = 4 * time.Second
+const (
+	guideDeadline = 4 * time.Second
+	// mostExcusedPercent is how many of the rounds stalls may cost.
+	mostExcusedPercent = 33
+)
 
 // rehearsal runs the shell blocks of the operator's guide in one shell, while agents keep rounds going.
 type rehearsal struct {
@@ -57,7 +61,7 @@ func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
 			openings = r.keepProposing(ctx)
 		}
 	}
-	for _, want := range []string{"s7 halted with status 3", `+ host "s11"`, "s11 halted with status 3", "manifests 1 to 7 of network"} {
+	for _, want := range []string{"s7 halted with status 3", `+ host "s11"`, `+ host "s7": avoided`, "would cut nobody off", "s11 halted with status 3", "manifests 1 to 8 of network"} {
 		if !strings.Contains(printed.String(), want) {
 			t.Errorf("the guide never printed %q", want)
 		}
@@ -205,7 +209,7 @@ func (r rehearsal) keepProposing(ctx context.Context) func() []*client.Opening {
 }
 
 // checkRounds wants every round won, but for those that were open when their own opener was stopped for its upgrade.
-// A round in a measured stall, or just after one, need only be closed. So does one in eight on a machine that may be busy.
+// A round in a measured stall, or just after one, need only be closed, up to a ceiling. So does one in eight on a machine that may be busy.
 // TestTheStepsOfTheOperatorsGuideMissNoRound wants them all won on a simulated clock.
 func (r rehearsal) checkRounds(openings []*client.Opening, stalls *tooltest.Stalls) {
 	conn, agent, err := r.agent(1)
@@ -224,7 +228,7 @@ func (r rehearsal) checkRounds(openings []*client.Opening, stalls *tooltest.Stal
 		}
 	}
 	var result *client.Result
-	var missed []string
+	var missed, excused []string
 	defer func() { r.t.Logf("the last slot that was read is %v: %s", result.GetState(), result.GetReason()) }()
 	for _, opening := range openings {
 		deadline := opening.GetDeadline().AsTime()
@@ -235,12 +239,22 @@ func (r rehearsal) checkRounds(openings []*client.Opening, stalls *tooltest.Stal
 			unheard := result.GetState() == client.Empty && opening == lastBeforeRestart
 			return len(result.GetEvidence()) > 0 || unheard
 		})
-		if !interrupted && !stalls.Excuse(opened.Add(-tooltest.Aftermath), deadline) && (result.GetWinner() != "yes" || result.GetLate()) {
-			missed = append(missed, fmt.Sprintf("slot %d: %v, late %v: %s", opening.GetSlot(), result.GetState(), result.GetLate(), result.GetReason()))
+		if interrupted || result.GetWinner() == "yes" && !result.GetLate() {
+			continue
+		}
+		miss := fmt.Sprintf("slot %d: %v, late %v: %s", opening.GetSlot(), result.GetState(), result.GetLate(), result.GetReason())
+		if stalls.Excuse(opened.Add(-tooltest.Aftermath), deadline) {
+			excused = append(excused, miss)
+		} else {
+			missed = append(missed, miss)
 		}
 	}
 	if len(missed) > len(openings)/8 || len(missed) > 0 && tooltest.Idle() {
-		r.t.Fail()
+		r.t.Error("too many rounds were missed with no stall")
+	}
+	percent := 100 * len(excused) / len(openings)
+	if r.t.Logf("stalls excuse %d%% of the rounds: %q", percent, excused); percent > mostExcusedPercent {
+		r.t.Errorf("that is over %d%%", mostExcusedPercent)
 	}
 	r.t.Logf("%d rounds in %d slots; missed with no stall: %q", len(openings), openings[len(openings)-1].GetSlot()-openings[0].GetSlot()+1, missed)
 }

@@ -110,8 +110,10 @@ func (d *district) awaitRotation() {
 	hosttest.Eventually(d.t, "the order to go on rotating", func() bool { return d.closes() > before+2 })
 }
 
-// replaceGateways runs another program on the same files.
+// replaceGateways runs another program on the files that the office makes now. No voter has a meter, so the office waives that.
 func (d *district) replaceGateways(program string) {
+	must(d.t, os.WriteFile(filepath.Join(d.office(), "gateway.toml"), []byte("mesh.relies_on_voters = true"), 0o600))
+	d.run("gateways", "--dir", d.office()).Want(0)
 	for _, s := range d.substations {
 		s.gateway.Signal(syscall.SIGTERM)
 		s.gateway.Want(0)

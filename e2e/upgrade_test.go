@@ -300,7 +300,7 @@ func resumeClients(t *testing.T, release string) {
 		t.Errorf("the listener repeats itself:\n%s", listener.Output())
 	}
 
-	orders, err := actuator.Open(actuator.Config{Host: u.agents["f"], Network: u.Network, Authority: "side", State: filepath.Join(u.dir, "actuator.state")})
+	orders, err := actuator.Open(actuator.Config{Missed: func(actuator.Order) {}, Host: u.agents["f"], Network: u.Network, Authority: "side", State: filepath.Join(u.dir, "actuator.state")})
 	must(t, err)
 	var acted, commanded atomic.Bool
 	ctx, stop := context.WithCancel(t.Context())
@@ -327,6 +327,7 @@ func resumeClients(t *testing.T, release string) {
 	path := filepath.Join(u.dir, "gateway", "gateway.toml")
 	settings := regexp.MustCompile(`unix:[^"]*`).ReplaceAllLiteral(tooltest.Must(os.ReadFile(path)), []byte("unix:"+u.mesh.Socket("f")))
 	must(t, os.WriteFile(path, regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllLiteral(settings, []byte(device)), 0o600))
+	harness.Start(t, nil, harness.Build(t, "cmd/qmesh-gateway"), "convert", "--in-place", path).Want(0)
 	harness.Start(t, nil, harness.Build(t, "cmd/qmesh-gateway"), "run", path).Await("ready")
 
 	try := 0

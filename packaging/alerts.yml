@@ -113,6 +113,32 @@ groups:
           summary: "{{ $value }} hosts vote under a new key, although an earlier one is proved guilty"
           runbook: docs/runbook.md#a-host-is-quarantined
 
+      - alert: QmeshSuspectConfirmed
+        # Either the suspect or its reporter is at fault. Avoiding the host turns this into QmeshSuspectLingers.
+        expr: max by (host) (qmesh_suspect_level) == 3 unless on (host) qmesh_host_avoided
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Host {{ $labels.host }} is reported to drop, delay or flood. There is no proof"
+          runbook: docs/runbook.md#a-host-is-suspect
+
+      - alert: QmeshSuspectLingers
+        # A suspicion ends ten minutes after the last mishap, so this takes new ones.
+        expr: max by (host) (qmesh_suspect_level) == 2 or max by (host) (qmesh_suspect_level) == 3 and on (host) qmesh_host_avoided
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Traffic keeps coming to harm at host {{ $labels.host }}"
+          runbook: docs/runbook.md#a-host-is-suspect
+
+      - alert: QmeshHostAccusesMany
+        expr: max by (host) (qmesh_accuser_alone) > 8
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Host {{ $labels.host }} reports {{ $value }} suspects that only such accusers name"
+          runbook: docs/runbook.md#a-host-is-suspect
+
       - alert: QmeshTwin
         # The alarm stays on record, so only a new one fires.
         expr: min(qmesh_twin_alarm_age_seconds) < 3600 or max(qmesh_hosts{state="twin"}) > max(min_over_time(qmesh_hosts{state="twin"}[1h]))

@@ -139,3 +139,25 @@ tests:
       - expr: count(ALERTS{alertname="QmeshTwin"})
         eval_time: 65m
         exp_samples: []
+
+  - name: only a confirmed suspect that is not yet avoided pages, and only a suspicion that is renewed opens a ticket
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_ready{instance="a"}', values: 1x30}
+      - {series: 'qmesh_suspect_level{instance="a",host="dropper"}', values: 3x30}
+      - {series: 'qmesh_suspect_level{instance="b",host="dropper"}', values: 3x30}
+      - {series: 'qmesh_suspect_level{instance="a",host="avoided"}', values: 3x30}
+      - {series: 'qmesh_host_avoided{instance="a",host="avoided"}', values: 1x30}
+      - {series: 'qmesh_suspect_level{instance="a",host="sly"}', values: 2x30}
+      - {series: 'qmesh_suspect_level{instance="a",host="stalled"}', values: 0x19 2x10}
+      - {series: 'qmesh_suspect_level{instance="a",host="unlucky"}', values: 1x30}
+      - {series: 'qmesh_accuser_alone{instance="a",host="liar"}', values: 30x30}
+      - {series: 'qmesh_accuser_alone{instance="a",host="witness"}', values: 2x30}
+    promql_expr_test:
+      - expr: count by (alertname, host) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="QmeshSuspectConfirmed",host="dropper"}', value: 1}
+          - {labels: '{alertname="QmeshSuspectLingers",host="avoided"}', value: 1}
+          - {labels: '{alertname="QmeshSuspectLingers",host="sly"}', value: 1}
+          - {labels: '{alertname="QmeshHostAccusesMany",host="liar"}', value: 1}

@@ -67,3 +67,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot tell what is ordered in {{ $labels.authority }}"
           runbook: docs/dispatch.md#when-something-fails
+
+      - alert: QmeshStandsDown
+        expr: max by (authority, dispatcher) (qmesh_dispatch_stands_down)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.dispatcher }} has stood {{ $labels.authority }} down, so nothing is closed"
+          runbook: docs/dispatch.md#stand-down
+
+      - alert: QmeshOrderHalted
+        expr: max by (authority) (qmesh_dispatch_halted) > 0 unless max by (authority) (qmesh_dispatch_stands_down)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.authority }} has resumed, and its feeders stay off until somebody orders or restores"
+          runbook: docs/dispatch.md#stand-down

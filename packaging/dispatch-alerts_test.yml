@@ -62,3 +62,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, authority: north}
             exp_annotations: {summary: "The order in north has lapsed, and its feeders stay as they are", runbook: "docs/dispatch.md#with-no-quorum"}
+
+  - name: a stand-down is a ticket, and the order that it has ended pages after the resume
+    interval: 10s
+    input_series:
+      - {series: 'qmesh_dispatch_stands_down{authority="north",dispatcher="day"}', values: 1x9 stale}
+      - {series: 'qmesh_dispatch_halted{authority="north"}', values: 1x20}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 80s
+        exp_samples: [{labels: 'ALERTS{alertname="QmeshStandsDown",alertstate="firing",authority="north",dispatcher="day",severity="ticket"}', value: 1}]
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 180s
+        exp_samples: [{labels: 'ALERTS{alertname="QmeshOrderHalted",alertstate="firing",authority="north",severity="page"}', value: 1}]

@@ -24,7 +24,7 @@ groups:
           runbook: docs/gateway.md#alarms
 
       - alert: QmeshGatewayIsNotFit
-        expr: qmesh_gateway_health{point=~"bad_links|bad_points|bad_disk"} > 0
+        expr: qmesh_gateway_health{point=~"bad_links|bad_points|bad_disk|unsure"} > 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -49,10 +49,10 @@ groups:
 
       - alert: QmeshGatewayNeedsSettings
         expr: max without (point) (qmesh_gateway_health{point="needs_settings"}) > 0
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
-          summary: "The file of {{ $labels.instance }} does not declare all its equipment, so no restore closes that. Run `qmesh-gateway check`"
-          runbook: docs/gateway-convert.md
+          summary: "The file of {{ $labels.instance }} lacks a key, without which some switching is held back. Run `qmesh-gateway check`"
+          runbook: docs/gateway.md#what-guards-a-close
 
       - alert: QmeshGatewayGetsNoOrders
         expr: up{job="qmesh-gateway"} == 0 or max without (point) (qmesh_gateway_health{point="host_up"}) == 0

@@ -69,7 +69,7 @@ func (h *host) operator() qmeshv1connect.OperatorServiceClient {
 }
 
 // Start waits until all hosts can vote, and sets the agents to work. Each honest host sends rate messages a second.
-// patience is added to each wait for the mesh, at the start and at the end.
+// patience is added to each wait that an untimed check depends on.
 func Start(ctx context.Context, s *site.Site, office site.Office, config *tls.Config, rate int, patience time.Duration) (*Load, error) {
 	l := &Load{
 		site: s, office: office, patience: patience, whole: ctx, record: &record.Record{Start: time.Now()}, evidence: map[string]int{},

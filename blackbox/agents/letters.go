@@ -3,13 +3,13 @@ package agents
 import (
 	"fmt"
 	"hash/crc32"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
 	"github.com/quarantine-mesh/qmesh/client"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -38,6 +38,7 @@ var letterGaps = [...]time.Duration{record.Sessionless: 100 * time.Millisecond, 
 // sender follows the manual's rules for a program in another language. Only its goroutine touches the pair's letters.
 type sender struct {
 	*Load
+	dice    site.Dice
 	pair    *record.Pair
 	service qmeshv1connect.MailServiceClient
 	to      string
@@ -49,15 +50,16 @@ type sender struct {
 func (l *Load) newSender(from, to *host, agent int, habit record.Habit) *sender {
 	pair := &record.Pair{From: from.index, To: to.index, Habit: habit}
 	l.note(func(r *record.Record) { r.Pairs = append(r.Pairs, pair) })
+	dice := l.site.Dice("letters", from.index, to.index, habit)
 	return &sender{
-		Load: l, pair: pair, service: plainService(from, agent, qmeshv1connect.NewMailServiceClient),
-		to: to.Agents[plainAgent].Name, session: rand.Uint64()>>1 + 1,
+		Load: l, dice: dice, pair: pair, service: plainService(from, agent, qmeshv1connect.NewMailServiceClient),
+		to: to.Agents[plainAgent].Name, session: dice.Uint64()>>1 + 1,
 	}
 }
 
 func (l *Load) startLetters() {
 	hosts := slices.DeleteFunc(l.honest(), func(h *host) bool { return len(h.Agents) <= plainAgent })
-	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	l.site.Dice("pairs").Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	pairs := min(plainPairs+cursorlessPairs, len(hosts)-1)
 	for n, to := range hosts[:pairs] {
 		from := hosts[n+1]
@@ -77,7 +79,7 @@ func (l *Load) startLetters() {
 func (s *sender) run() {
 	for asked := s.now(); sleep(s.working, letterGaps[s.pair.Habit]); {
 		expiry := longExpiry
-		if rand.IntN(int(10*time.Second/letterGaps[s.pair.Habit])) == 0 {
+		if s.dice.IntN(int(10*time.Second/letterGaps[s.pair.Habit])) == 0 {
 			expiry = briefExpiry
 		}
 		if last := len(s.pair.Letters) - 1; s.pair.Habit == record.Sessionless || last < 0 || len(s.pair.Letters[last].Taken) > 0 {
@@ -105,7 +107,7 @@ func (s *sender) sendBeforeRevocation() {
 	for sleep(s.working, time.Second) {
 		status, _ := call(s.working, s.hosts[s.pair.To].operator().Status, &qmeshv1.StatusRequest{}) // Its host may be down.
 		if status.GetManifest() == s.site.Newest() {
-			s.collect(s.pair, nil, callLimit)
+			s.collect(s.pair, nil, callLimit, s.dice)
 			return
 		}
 	}
@@ -201,7 +203,7 @@ func (s *sender) repeatLate() {
 		if letter.Final == 0 || s.now() < letter.FinalAt+lateRepeat {
 			return
 		}
-		if letter.Final != client.MessageConsumed || rand.IntN(4) > 0 {
+		if letter.Final != client.MessageConsumed || s.dice.IntN(4) > 0 {
 			continue
 		}
 		answer, err := s.receipts(letter)
@@ -215,17 +217,18 @@ func (s *sender) repeatLate() {
 
 // comeAndGo plays a receiver that is away for long spells until the load ends.
 func (l *Load) comeAndGo(pair *record.Pair) {
+	spells, lapses := l.site.Dice("absences", pair.To), l.site.Dice("lapses", pair.To)
 	for cursor := []*qmeshv1.Position(nil); l.listening.Err() == nil; {
 		left := l.now()
-		if sleep(l.working, rand.N(longestAbsence)) || l.now() > left+time.Millisecond {
+		if sleep(l.working, spells.Below(longestAbsence)) || l.now() > left+time.Millisecond {
 			pair.Absences = append(pair.Absences, record.Interval{From: left, To: l.now()})
 		}
-		cursor = l.collect(pair, cursor, rand.N(longestAbsence))
+		cursor = l.collect(pair, cursor, spells.Below(longestAbsence), lapses)
 	}
 }
 
 // collect receives for a while, and returns the new cursor. Only its goroutine touches the pair's arrivals.
-func (l *Load) collect(pair *record.Pair, cursor []*qmeshv1.Position, stay time.Duration) []*qmeshv1.Position {
+func (l *Load) collect(pair *record.Pair, cursor []*qmeshv1.Position, stay time.Duration, lapses site.Dice) []*qmeshv1.Position {
 	service := plainService(l.hosts[pair.To], plainAgent, qmeshv1connect.NewMailServiceClient)
 	for end := l.now() + stay; l.now() < end && sleep(l.listening, retryGap); {
 		answer, err := call(l.listening, service.Receive, &qmeshv1.ReceiveRequest{Cursor: cursor, Wait: durationpb.New(longPoll)})
@@ -246,7 +249,7 @@ func (l *Load) collect(pair *record.Pair, cursor []*qmeshv1.Position, stay time.
 		}
 		if !pair.NoCursor {
 			cursor = answer.Cursor
-		} else if rand.IntN(unconfirmedOdds) > 0 {
+		} else if lapses.IntN(unconfirmedOdds) > 0 {
 			_, _ = call(l.listening, service.Confirm, &qmeshv1.ConfirmRequest{Cursor: answer.Cursor}) // If it fails, the messages come again.
 		}
 	}

@@ -2,11 +2,9 @@ package agents
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -68,12 +66,13 @@ func (l *Load) addReceipt(h *host, stream *record.Stream, receipt client.Receipt
 }
 
 func (l *Load) send(h *host, mail *client.Mail, to string, stream *record.Stream, meanGap time.Duration) {
-	for sleep(l.working, rand.N(2*meanGap)) {
-		payload := make([]byte, 8+rand.IntN(200))
-		if rand.IntN(1000) == 0 { // Several packets long.
+	dice := l.site.Dice("send", h.index, to)
+	for sleep(l.working, dice.Below(2*meanGap)) {
+		payload := make([]byte, 8+dice.IntN(200))
+		if dice.IntN(1000) == 0 { // Several packets long.
 			payload = make([]byte, 100<<10)
 		}
-		_, _ = cryptorand.Read(payload) // It never fails.
+		dice.Fill(payload)
 		sent := record.Sent{At: l.now(), Checksum: crc32.ChecksumIEEE(payload)}
 		number, err := mail.Send(to, payload, stream.Expiry)
 		if errors.Is(err, client.ErrMailFull) {
@@ -96,10 +95,11 @@ func (l *Load) send(h *host, mail *client.Mail, to string, stream *record.Stream
 // receive plays an agent that stores its cursor with the effects of its messages, and restarts now and then.
 func (l *Load) receive(h *host) {
 	var cursor []byte
+	dice := l.site.Dice("receive", h.index)
 	for l.listening.Err() == nil {
 		mail, err := h.first(h.mail).Mail(client.MailOptions{Receive: true, Cursor: cursor})
 		if err == nil {
-			cursor, err = l.receiveAWhile(h, mail)
+			cursor, err = l.receiveAWhile(h, mail, receiverLife/2+dice.Below(receiverLife))
 			mail.Close()
 		}
 		if err != nil {
@@ -109,8 +109,8 @@ func (l *Load) receive(h *host) {
 	}
 }
 
-func (l *Load) receiveAWhile(h *host, mail *client.Mail) (cursor []byte, err error) {
-	ctx, cancel := context.WithTimeout(l.listening, receiverLife/2+rand.N(receiverLife))
+func (l *Load) receiveAWhile(h *host, mail *client.Mail, life time.Duration) (cursor []byte, err error) {
+	ctx, cancel := context.WithTimeout(l.listening, life)
 	defer cancel()
 	for ctx.Err() == nil {
 		messages, err := mail.Receive(ctx)

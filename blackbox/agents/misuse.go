@@ -3,7 +3,6 @@ package agents
 import (
 	"context"
 	"crypto/sha256"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -60,8 +59,9 @@ func (l *Load) misuse(h *host, a *site.Authority) {
 		{"a message to no agent", send("nobody", time.Second)},
 		{"a message with too long an expiry", send(other.Name, longestExpiry+time.Second)},
 	}
-	for sleep(l.working, rand.N(misuseGap)) {
-		call := calls[rand.IntN(len(calls))]
+	dice := l.site.Dice("misuse", h.index, a.Name)
+	for sleep(l.working, dice.Below(misuseGap)) {
+		call := calls[dice.IntN(len(calls))]
 		ctx, cancel := context.WithTimeout(l.working, callLimit)
 		err := call.make(ctx)
 		cancel()

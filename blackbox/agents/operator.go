@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,7 +30,7 @@ func (l *Load) failed(err error) {
 
 // changeManifests signs each of the site's changes at its time, whatever faults there are, and publishes it.
 func (l *Load) changeManifests() {
-	began, honest := l.now(), l.honest()
+	began, honest, dice := l.now(), l.honest(), l.site.Dice("publish")
 	for n, change := range l.site.Changes {
 		if !sleep(l.working, began+change.After-l.now()) {
 			return
@@ -42,7 +41,7 @@ func (l *Load) changeManifests() {
 			return
 		}
 		for machines := map[int]bool{}; len(machines) < publishers && sleep(l.working, 100*time.Millisecond); {
-			h := honest[rand.IntN(len(honest))]
+			h := honest[dice.IntN(len(honest))]
 			ctx, cancel := context.WithTimeout(l.working, callLimit)
 			err := l.office.Publish(ctx, h.Host, manifest)
 			cancel()
@@ -59,11 +58,11 @@ func (l *Load) changeManifests() {
 // archiveAndPrune ignores the commands' failures, which faults explain. The judge wants to see their effects.
 // It stops at the end of the span, so that hosts whose disks are replaced later are not shown the archive again.
 func (l *Load) archiveAndPrune() {
-	a := l.site.Authority(site.Pruned)
+	a, dice := l.site.Authority(site.Pruned), l.site.Dice("archive")
 	voters := slices.DeleteFunc(l.honest(), func(h *host) bool { return !slices.Contains(a.Voters, h.index) })
 	for end := l.now() + l.site.Span; l.now()+pruneEvery < end && sleep(l.working, pruneEvery); {
 		ctx, cancel := context.WithTimeout(l.listening, 2*callLimit)
-		_ = l.office.Archive(ctx, voters[rand.IntN(len(voters))].Host)
+		_ = l.office.Archive(ctx, voters[dice.IntN(len(voters))].Host)
 		cancel()
 		var group errgroup.Group
 		group.SetLimit(pruners)

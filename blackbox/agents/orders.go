@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -66,13 +65,17 @@ func (l *Load) actuate(h *host, a *site.Authority) {
 	defer func() { _ = log.Close() }() // The judge does not read it.
 	lines := &orderLog{File: log, now: l.now}
 	config := actuator.Config{
+		Missed: func(o actuator.Order) { slog.New(slog.NewJSONHandler(lines, nil)).Warn("order missed", "slot", o.Slot) },
+
 		Host: h.first(h.reads), Network: l.site.Identity, Authority: a.Name, State: l.office.Path(name + ".state"),
 		Subject: func(o *verify.Outcome) (string, bool) { return fmt.Sprint(crc32.ChecksumIEEE(o.Body) % subjects), true },
 		Steps:   func([]byte) []string { return steps },
 		Log:     slog.New(slog.NewJSONHandler(lines, nil)),
 	}
+	lives := l.site.Dice("actuator", name)
+	var actions atomic.Int64
 	act := func(inForce context.Context, o actuator.Order) error {
-		at, begun, jammed := l.now(), time.Duration(lines.begun.Swap(0)), rand.IntN(jamOdds) == 0
+		at, begun, jammed := l.now(), time.Duration(lines.begun.Swap(0)), l.site.Dice("jam", name, actions.Add(1)).IntN(jamOdds) == 0
 		until, ends := inForce.Deadline()
 		if !ends {
 			until = time.Now().AddDate(1, 0, 0)
@@ -91,7 +94,7 @@ func (l *Load) actuate(h *host, a *site.Authority) {
 	}
 	for l.listening.Err() == nil {
 		ctx, cancel := context.WithCancel(l.listening) // A deadline here would hide an order's own.
-		life := time.AfterFunc(receiverLife/2+rand.N(receiverLife), cancel)
+		life := time.AfterFunc(receiverLife/2+lives.Below(receiverLife), cancel)
 		config.Log.Info("starting")
 		program, err := actuator.Open(config)
 		if err == nil {

@@ -44,6 +44,7 @@ func call[Request, Answer any](ctx context.Context, method func(context.Context,
 // poll plays an agent that polls for motions, and votes with no digest.
 func (l *Load) poll(h *host) {
 	service := plainService(h, plainAgent, qmeshv1connect.NewAgentServiceClient)
+	dice := l.site.Dice("vote", h.index, plainAgent)
 	for cursor := ""; l.listening.Err() == nil; {
 		events, err := call(l.listening, service.Poll, &qmeshv1.FollowRequest{Motions: true, Cursor: cursor, WaitMs: uint32(longPoll.Milliseconds())})
 		if err != nil {
@@ -55,7 +56,7 @@ func (l *Load) poll(h *host) {
 			if h.Honest() {
 				l.note(func(r *record.Record) { r.Polled = append(r.Polled, l.shown(h, m)) })
 			}
-			l.answer(h, plainAgent, m, func(option string) (*client.VoteReply, error) {
+			l.answer(h, plainAgent, m, dice, func(option string) (*client.VoteReply, error) {
 				return call(l.listening, service.Vote, &qmeshv1.VoteRequest{Authority: m.Authority, Slot: m.Slot, Option: option, Abstain: option == "", AsAmount: m.Ordered})
 			})
 		}

@@ -2,7 +2,6 @@ package agents
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,11 +20,11 @@ const (
 	scanners = 4
 )
 
-func (h *host) anyAuthority(s *site.Site) *site.Authority {
-	if len(h.authorities) > 0 && rand.IntN(4) > 0 {
-		return h.authorities[rand.IntN(len(h.authorities))]
+func (h *host) anyAuthority(s *site.Site, dice site.Dice) *site.Authority {
+	if len(h.authorities) > 0 && dice.IntN(4) > 0 {
+		return h.authorities[dice.IntN(len(h.authorities))]
 	}
-	return &s.Authorities[rand.IntN(len(s.Authorities))]
+	return &s.Authorities[dice.IntN(len(s.Authorities))]
 }
 
 func (h *host) listSlots(ctx context.Context, request *qmeshv1.ListSlotsRequest) ([]*client.Result, error) {
@@ -39,10 +38,11 @@ func (h *host) listSlots(ctx context.Context, request *qmeshv1.ListSlotsRequest)
 
 // scan keeps listing what a host takes for the latest slots. If its clock is ahead, those are still to come.
 func (l *Load) scan(h *host) {
-	for sleep(l.working, rand.N(4*time.Second)) {
+	dice := l.site.Dice("scan", h.index)
+	for sleep(l.working, dice.Below(4*time.Second)) {
 		called := l.now()
 		ctx, cancel := context.WithTimeout(l.working, callLimit)
-		slots, _ := h.listSlots(ctx, &qmeshv1.ListSlotsRequest{Authority: h.anyAuthority(l.site).Name}) // A host that is down says nothing false.
+		slots, _ := h.listSlots(ctx, &qmeshv1.ListSlotsRequest{Authority: h.anyAuthority(l.site, dice).Name}) // A host that is down says nothing false.
 		cancel()
 		l.addResults(h, record.Scanned, called, slots)
 	}
@@ -59,16 +59,17 @@ func (l *Load) addResults(h *host, source record.Source, called time.Duration, s
 // read keeps asking a host for slots that are known to be saved. A call waits while the host is down,
 // so it is among the first that a restarted host gets.
 func (l *Load) read(h *host) {
-	for sleep(l.working, rand.N(2*time.Second)) {
-		authority := h.anyAuthority(l.site)
+	dice := l.site.Dice("read", h.index)
+	for sleep(l.working, dice.Below(2*time.Second)) {
+		authority := h.anyAuthority(l.site, dice)
 		var saved []uint64
 		l.note(func(*record.Record) { saved = l.saved[authority.Name] })
 		if len(saved) == 0 {
 			continue
 		}
 		slot := saved[len(saved)-1]
-		if rand.IntN(2) == 0 {
-			slot = saved[rand.IntN(len(saved))]
+		if dice.IntN(2) == 0 {
+			slot = saved[dice.IntN(len(saved))]
 		}
 		called := l.now()
 		ctx, cancel := context.WithTimeout(l.listening, callLimit)

@@ -2,7 +2,6 @@ package agents
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -20,8 +19,9 @@ func (l *Load) roam(a *site.Authority, started func()) {
 	defer started()
 	voters := slices.DeleteFunc(l.honest(), func(h *host) bool { return !slices.Contains(a.Voters, h.index) })
 	request := &qmeshv1.FollowRequest{Results: true, Evidence: true, Authorities: []string{a.Name}}
+	dice := l.site.Dice("roam", a.Name)
 	for sleep(l.listening, retryGap) {
-		h := voters[rand.IntN(len(voters))]
+		h := voters[dice.IntN(len(voters))]
 		ctx, cancel := context.WithTimeout(l.listening, longPoll)
 		reply, err := client.Service(h.reads, h.Viewer, qmeshv1connect.NewAgentServiceClient).Poll(ctx, connect.NewRequest(request))
 		cancel()

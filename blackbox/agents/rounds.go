@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -114,7 +113,7 @@ func (l *Load) open(h *host, call *record.Proposal, limit time.Duration) {
 
 // vote plays the host's nth agent.
 func (l *Load) vote(h *host, n int) {
-	agent := h.rounds.Agent(h.Agents[n].Credential)
+	agent, dice := h.rounds.Agent(h.Agents[n].Credential), l.site.Dice("vote", h.index, n)
 	for motion, err := range agent.Motions(l.listening) {
 		if err != nil {
 			l.refused(h, "Motions", err)
@@ -123,11 +122,11 @@ func (l *Load) vote(h *host, n int) {
 		if n == 0 && h.Honest() {
 			l.note(func(r *record.Record) { r.Motions = append(r.Motions, l.shown(h, motion)) })
 		}
-		if l.site.Wide() && h.Honest() && rand.IntN(wrongDigestOdds) == 0 {
+		if l.site.Wide() && h.Honest() && dice.IntN(wrongDigestOdds) == 0 {
 			l.listeners.Go(func() { l.voteOnAnother(h, agent, motion) })
 			l.listeners.Go(func() { l.voteAsAnotherKind(h, n, motion) })
 		}
-		l.answer(h, n, motion, func(option string) (*client.VoteReply, error) { return l.cast(agent, motion, option) })
+		l.answer(h, n, motion, dice, func(option string) (*client.VoteReply, error) { return l.cast(agent, motion, option) })
 	}
 }
 
@@ -139,10 +138,10 @@ func (l *Load) shown(h *host, m *client.Motion) record.Motion {
 }
 
 // answer has the host's nth agent choose and cast its votes, in the background.
-func (l *Load) answer(h *host, n int, motion *client.Motion, cast func(option string) (*client.VoteReply, error)) {
-	round := l.shown(h, motion).Round
+func (l *Load) answer(h *host, n int, motion *client.Motion, dice site.Dice, cast func(option string) (*client.VoteReply, error)) {
+	round, chosen := l.shown(h, motion).Round, choose(motion, dice)
 	l.listeners.Go(func() {
-		for _, option := range choose(motion) {
+		for _, option := range chosen {
 			reply, _ := cast(option) // Without a reply the vote is recorded as uncertain.
 			l.note(func(r *record.Record) {
 				r.Votes = append(r.Votes, record.Vote{Round: round, Agent: h.Agents[n].Name, Option: option, Status: reply.GetStatus()})
@@ -166,17 +165,17 @@ func (l *Load) cast(agent *client.Agent, motion *client.Motion, option string) (
 // choose returns an agent's calls on a motion: mostly one vote, and sometimes none, an abstention or two
 // different votes. Some motions are lopsided, and some end near either winning share.
 // Votes on an amount spread over one step or many.
-func choose(m *client.Motion) []string {
+func choose(m *client.Motion, dice site.Dice) []string {
 	options, mood := m.Options, int(crc32.ChecksumIEEE([]byte(m.Id)))
 	leanings := []float64{0.95, 0.63, 0.52, 0.1}
 	option := options[1]
-	if rand.Float64() < leanings[mood%len(leanings)] {
+	if dice.Float64() < leanings[mood%len(leanings)] {
 		option = options[0]
 	}
 	if m.Ordered {
-		option = options[(mood>>12%len(options)+rand.IntN(1+mood%12))%len(options)]
+		option = options[(mood>>12%len(options)+dice.IntN(1+mood%12))%len(options)]
 	}
-	switch habit := rand.IntN(200); {
+	switch habit := dice.IntN(200); {
 	case habit < 1:
 		return nil
 	case habit < 7:

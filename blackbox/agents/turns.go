@@ -2,7 +2,6 @@ package agents
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -46,10 +45,11 @@ func (l *Load) startWide() {
 // queue keeps a host's queue from running dry. In Shared it proposes in bursts, with an urgent proposal now and then,
 // and one at the back whose caller gives up.
 func (l *Load) queue(h *host, a *site.Authority) {
+	dice := l.site.Dice("queue", h.index, a.Name)
 	for n := 0; sleep(l.working, queueGap); n++ {
 		size := 1
 		if a.Name == site.Shared {
-			size += rand.IntN(burst + 1)
+			size += dice.IntN(burst + 1)
 		}
 		var calls sync.WaitGroup
 		for place := range size {
@@ -57,7 +57,7 @@ func (l *Load) queue(h *host, a *site.Authority) {
 			if place == burst {
 				call.Abandoned, limit = true, queueGap
 			} else {
-				call.Urgent = place > 0 && rand.IntN(3) == 0
+				call.Urgent = place > 0 && dice.IntN(3) == 0
 			}
 			calls.Go(func() {
 				l.open(h, &call, limit)
@@ -71,15 +71,16 @@ func (l *Load) queue(h *host, a *site.Authority) {
 
 // repeat keeps proposing ids that are known to be saved, whichever host opened them.
 func (l *Load) repeat(h *host, a *site.Authority) {
-	for sleep(l.working, rand.N(10*time.Second)) {
+	dice := l.site.Dice("repeat", h.index, a.Name)
+	for sleep(l.working, dice.Below(10*time.Second)) {
 		var ids []string
 		l.note(func(*record.Record) { ids = l.savedIDs[a.Name] })
 		if len(ids) == 0 {
 			continue
 		}
-		call := l.newProposal(h, a, ids[rand.IntN(len(ids))])
+		call := l.newProposal(h, a, ids[dice.IntN(len(ids))])
 		call.Again = true
-		l.open(h, &call, 4*a.Period)
+		l.open(h, &call, 4*a.Period+l.patience)
 		l.note(func(r *record.Record) {
 			r.Repeats = append(r.Repeats, call)
 			if !call.Repeated && !l.seen[call.Slot] { // It may have opened a round.

@@ -130,11 +130,8 @@ func (st *story) leaveOut(hosts ...int) {
 	}
 }
 
-// countCulprit puts the culprit's ballot into the tally of the round that opened at some time.
-func (st *story) countCulprit(opened time.Duration) {
-	at := slices.IndexFunc(st.Evidence, func(e record.Evidence) bool { return e.Outcome != nil && e.Outcome.Opened.Equal(st.Start.Add(opened)) })
-	st.Evidence[at].Outcome.Ballots[st.culprit.Agents[0].Name] = "shed"
-}
+// countCulprit puts the culprit's ballot into the tally of slot 5.
+func (st *story) countCulprit() { st.tally().Ballots[st.culprit.Agents[0].Name] = "shed" }
 
 // blank has every agent in the tally abstain, or be silent.
 func (st *story) blank(verdict verify.Verdict, silent bool) {

@@ -4,7 +4,6 @@ package judge
 
 import (
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -160,7 +159,9 @@ type Report struct {
 	Verdicts []Verdict
 	Counts   []string
 
-	run *run
+	// waived are the verdicts that do not count.
+	waived []Verdict
+	run    *run
 }
 
 // Check runs every check that the site is made for.
@@ -279,7 +280,7 @@ func (r *run) counts() []string {
 		faults += fmt.Sprintf(" %s=%d", kind, kinds[kind])
 	}
 	counts := []string{
-		fmt.Sprintf("%d hosts on %d machines, %d authorities, %v of load", len(r.site.Hosts), r.site.Machines, len(r.site.Authorities), r.LoadEnded.Round(time.Second)),
+		fmt.Sprintf("seed %d: %d hosts on %d machines, %d authorities, %v of load", r.site.Seed, len(r.site.Hosts), r.site.Machines, len(r.site.Authorities), r.LoadEnded.Round(time.Second)),
 		fmt.Sprintf("%d rounds opened, %d slots saved, %d failed; %d votes, %d results", opened, len(r.tallies), len(failed), len(r.Votes), len(r.Results)),
 		fmt.Sprintf("%d messages: %d consumed, %d undeliverable, %d refused", sent, final[client.MessageConsumed], final[client.MessageUndeliverable], final[client.MessageRefused]),
 		faults,
@@ -292,34 +293,4 @@ func (r *run) counts() []string {
 		counts = append(counts, fmt.Sprintf("%d plain messages, %d ids repeated, %d outcomes archived, %d archivers", letters, len(r.Repeats), len(r.Archive.Outcomes), len(r.site.Archivers)))
 	}
 	return counts
-}
-
-// Untimed returns the report without the checks that a slow machine could break.
-func (r Report) Untimed() Report {
-	r.Verdicts = slices.DeleteFunc(slices.Clone(r.Verdicts), func(v Verdict) bool { return v.Timed })
-	return r
-}
-
-// Kept reports whether every promise was put to the test, and kept.
-func (r Report) Kept() bool {
-	return !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return !v.Kept() })
-}
-
-// Print writes the report, with up to examples breaches of each promise.
-func (r Report) Print(w io.Writer, examples int) {
-	for _, line := range r.Counts {
-		fmt.Fprintln(w, line)
-	}
-	for _, v := range r.Verdicts {
-		word := "kept"
-		if v.Cases == 0 {
-			word = "UNTESTED"
-		} else if !v.Kept() {
-			word = "BROKEN"
-		}
-		fmt.Fprintf(w, "%-8s %-21s %d of %d%s\n", word, v.Name, v.Cases-len(v.Breaches), v.Cases, v.excusesInWords())
-		for _, breach := range v.Breaches[:min(examples, len(v.Breaches))] {
-			fmt.Fprintln(w, "          ", breach)
-		}
-	}
 }

@@ -77,7 +77,17 @@ var doctorings = map[string]func(*story){
 	"no-culprit-counted: counted": func(st *story) { st.tally().Ballots[st.culprit.Agents[0].Name] = "shed" },
 	"no-culprit-counted: by an opener that hides its proof": func(st *story) {
 		st.Alarms = st.Alarms[1:]
-		st.countCulprit(8 * sec)
+		st.countCulprit()
+		st.leaveOut(st.honest[:2]...)
+	},
+	"no-culprit-counted: for its winner": func(st *story) {
+		st.Alarms = st.Alarms[1:]
+		st.countCulprit()
+		for _, host := range st.honest[:3] {
+			for _, agent := range st.site.Hosts[host].Agents {
+				st.tally().Ballots[agent.Name] = "hold"
+			}
+		}
 	},
 	"followed-once: an alarm twice": func(st *story) { st.Alarms = append(st.Alarms, st.Alarms[1]) },
 	"one-outcome: saved and failed": func(st *story) {
@@ -215,10 +225,24 @@ func TestOnlyAFaultThatTakesTheQuorumExcusesARound(t *testing.T) {
 	}
 }
 
+func TestTallyThatStandsWithoutItsCulpritIsNoBreach(t *testing.T) {
+	st := newStory(t)
+	st.Alarms = st.Alarms[1:]
+	st.countCulprit()
+	st.leaveOut(st.honest[1])
+	if v := st.verdict("no-culprit-counted"); len(v.Breaches) > 0 {
+		t.Errorf("%+v", v)
+	}
+}
+
 func TestAnOpenerWithoutTheProofMayCountACulpritWhileTheProofSpreads(t *testing.T) {
 	st := newStory(t)
 	st.Alarms = st.Alarms[1:]
-	st.countCulprit(4 * sec)
+	st.countCulprit()
+	st.leaveOut(st.honest[:2]...)
+	for i := range st.Alarms {
+		st.Alarms[i].At = 11 * sec
+	}
 	if v := st.verdict("no-culprit-counted"); len(v.Breaches) > 0 {
 		t.Errorf("%+v", v)
 	}

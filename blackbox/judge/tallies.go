@@ -229,22 +229,54 @@ func (r *run) noCulpritCounted(v *Verdict) {
 	}
 }
 
-// noKnownCulpritCounted: whatever the opener knows, a voter endorses no tally that counts a host whose proof it held
-// before the opening. So there is no such tally unless the other voters are a quorum.
+// noKnownCulpritCounted: whatever the opener knows, a voter endorses no tally that needs the hosts whose proofs it holds.
+// So the voters for which it stood at the opening are a quorum.
 func (r *run) noKnownCulpritCounted(v *Verdict) {
-	for accused, times := range r.proofTimes() {
-		culprit := r.site.Index(accused)
-		for slot, o := range r.tallies {
-			a, saved := r.electorate(o), r.firstSave[slot]
-			since := min(o.Opened.Sub(r.Start), saved) - reportSlack
-			healthy := r.partsDuring(since, saved)
-			unaware := func(voter int) bool {
-				at, ok := times[voter]
-				return !ok || at > since || healthy[voter] == 0
+	proofTimes := r.proofTimes()
+	for slot, o := range r.tallies {
+		saved := r.firstSave[slot]
+		since := min(o.Opened.Sub(r.Start), saved) - reportSlack
+		healthy := r.partsDuring(since, saved)
+		known := map[int][]int{}
+		for accused, times := range proofTimes {
+			for voter, at := range times {
+				if at <= since && healthy[voter] != 0 {
+					known[voter] = append(known[voter], r.site.Index(accused))
+				}
 			}
-			if slices.Contains(a.Voters, culprit) && !r.isQuorum(a, unaware) {
-				v.want(!r.counted(o, culprit), "%v: counts %s, though too many of its voters held the proof at %v", slot, accused, since)
+		}
+		if len(known) > 0 {
+			v.want(r.isQuorum(r.electorate(o), func(voter int) bool { return r.standsWithout(o, known[voter]) }),
+				"%v: needs the ballots of culprits, though too many of its voters held their proofs at %v", slot, since)
+		}
+	}
+}
+
+// standsWithout reports whether a tally keeps its quorum, verdict and amount if some hosts are taken as absent.
+func (r *run) standsWithout(o *verify.Outcome, absent []int) bool {
+	a := r.electorate(o)
+	stays := func(voter int) bool { return r.counted(o, voter) && !slices.Contains(absent, voter) }
+	if !slices.ContainsFunc(a.Voters, func(voter int) bool { return r.counted(o, voter) && !stays(voter) }) {
+		return true
+	}
+	var cast []int
+	agents, unheard, votes := 0, 0, make([]int, len(o.Options))
+	for _, voter := range a.Voters {
+		for _, agent := range r.site.Hosts[voter].Agents {
+			agents++
+			if !stays(voter) || slices.Contains(o.Silent, agent.Name) {
+				unheard++
+			} else if option := slices.Index(o.Options, o.Ballots[agent.Name]); option >= 0 {
+				cast = append(cast, option)
+				votes[option]++
 			}
 		}
 	}
+	needed, most := agents*a.WinPercent/100+1, slices.Max(votes)
+	same := o.Winner == "" || most >= needed
+	if o.Ordered {
+		amount, winner := bounds(o.Options, cast, unheard, needed)
+		most, same = len(cast), winner == o.Winner && (o.Amount == nil || amount.AtLeast == o.Amount.AtLeast)
+	}
+	return r.isQuorum(a, stays) && same && (o.Verdict != verify.Undecided || most+unheard < needed)
 }

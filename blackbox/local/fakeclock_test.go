@@ -30,6 +30,7 @@ type inProcess struct {
 	site    *site.Site
 	paths   site.Paths
 	network *local.Network
+	seeds   *tooltest.Seeds
 	running []*inmate
 }
 
@@ -44,10 +45,6 @@ type inmate struct {
 func (i *inmate) awaitTurn() {
 	i.gate.Lock()
 	defer i.gate.Unlock()
-}
-
-func newInProcess(s *site.Site, paths site.Paths, network *local.Network) (local.Hosts, error) {
-	return &inProcess{s, paths, network, make([]*inmate, len(s.Hosts))}, os.MkdirAll(paths.Logs, 0o755)
 }
 
 func (p *inProcess) Start(index int) error {
@@ -69,6 +66,7 @@ func (p *inProcess) Start(index int) error {
 		Folder: config.Folder(filepath.Join(p.paths.Data, h.Name)), Log: slog.New(slog.NewJSONHandler(log, nil)),
 		Build: func(env *core.Env, post func(func())) *node.Node {
 			running.post.Store(&post)
+			env.Rand = p.seeds.Next(index)
 			return build(env, post)
 		},
 		Listen: func(address string) (net.Listener, error) {
@@ -145,14 +143,15 @@ func (l gatedListener) Accept() (net.Conn, error) {
 func TestEveryTimedPromiseHoldsOnTheFakeClock(t *testing.T) {
 	tooltest.Alone(t)
 	t.Parallel()
-	bin, dir, today := build(t), t.ArtifactDir(), time.Now()
-	plan := local.Long
-	plan.Hosts = newInProcess
+	bin, dir, plan, seeds := build(t), tooltest.RecordDir(t), seeded(t, local.Long), tooltest.NewSeeds(t)
+	plan.Hosts = func(s *site.Site, paths site.Paths, network *local.Network) (local.Hosts, error) {
+		return &inProcess{s, paths, network, seeds, make([]*inmate, len(s.Hosts))}, os.MkdirAll(paths.Logs, 0o755)
+	}
+	afterEnrolment := time.Now().Truncate(time.Hour).Add(2 * time.Hour) // The operator's commands date the manifest by the real clock.
 	hosttest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(today.Add(time.Hour))) // The operator's commands date the manifest by the real clock.
+		time.Sleep(time.Until(afterEnrolment))
+		time.Sleep(time.Duration(seeds.Next("start").IntN(20)) * 100 * time.Millisecond) // Round steps keep the ties between timers and slots.
 		report, err := local.Run(t.Context(), plan, bin, dir)
-		if report.Print(t.Output(), 5); err != nil || !report.Kept() {
-			t.Errorf("a promise was broken or not put to the test, or the run failed: %v; -artifacts keeps the logs and the record", err)
-		}
+		wantKept(t, report, err, dir)
 	})
 }

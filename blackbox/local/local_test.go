@@ -1,9 +1,13 @@
 package local_test
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/blackbox/judge"
 	"github.com/quarantine-mesh/qmesh/blackbox/local"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -17,20 +21,32 @@ func build(t *testing.T) string {
 	return bin
 }
 
+// seeded leaves a plan as it is under CI's seed.
+func seeded(t *testing.T, plan local.Plan) local.Plan {
+	plan.Spec.Seed += tooltest.Seed(t) - tooltest.UsualSeed
+	return plan
+}
+
+func wantKept(t *testing.T, report judge.Report, err error, dir string) {
+	t.Helper()
+	const examples = 5
+	if err != nil {
+		t.Errorf("the run failed: %v", err)
+	}
+	if !report.Kept() {
+		t.Error("a promise was broken, or not put to the test")
+	}
+	report.Print(t.Output(), examples)
+	report.Trace(t.Output(), examples, os.DirFS(filepath.Join(dir, local.Logs)))
+}
+
 // The timed promises are left to the fake clock, and to an idle machine.
 func TestPromisesHoldThroughEachFaultOfOneMachine(t *testing.T) {
 	tooltest.Alone(t)
 	t.Parallel()
-	bin := build(t)
-	report, err := local.Run(t.Context(), local.Short, bin, t.ArtifactDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	report.Print(t.Output(), 5)
-	for _, v := range report.Verdicts {
-		// A run in which no round happens to fail gives failed-stays-failed nothing to judge.
-		if !v.Timed && !v.Kept() && (v.Cases > 0 || v.Name != "failed-stays-failed") {
-			t.Errorf("%s: %d breaches in %d cases; -artifacts keeps the logs and the record", v.Name, len(v.Breaches), v.Cases)
-		}
-	}
+	dir := tooltest.RecordDir(t)
+	report, err := local.Run(t.Context(), seeded(t, local.Short), build(t), dir)
+	// A run in which no round happens to fail gives failed-stays-failed nothing to judge.
+	report.Verdicts = slices.DeleteFunc(report.Verdicts, func(v judge.Verdict) bool { return v.Name == "failed-stays-failed" && v.Cases == 0 })
+	wantKept(t, report.Untimed(), err, dir)
 }

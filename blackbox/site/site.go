@@ -38,6 +38,7 @@ type Spec struct {
 // Site is the ground truth about a network. Hosts are referred to by their place in Hosts.
 type Site struct {
 	Identity    string
+	Seed        uint64
 	Machines    int
 	Hosts       []Host
 	Authorities []Authority
@@ -112,7 +113,7 @@ func LayOut(spec Spec) (*Site, error) {
 		return nil, fmt.Errorf("need 4 machines or more, an authority, and from 1 to %d seats a machine", spec.HostsPerMachine)
 	}
 	random := rand.New(rand.NewPCG(spec.Seed, 0))
-	s := &Site{Machines: machines, Span: spec.Span}
+	s := &Site{Seed: spec.Seed, Machines: machines, Span: spec.Span}
 	for i := range machines * spec.HostsPerMachine {
 		s.Hosts = append(s.Hosts, layOutHost(spec, i))
 	}

@@ -1,6 +1,6 @@
 // Package actuator hands a program each order of one authority, checked, once, and across crashes.
 //
-//	a, err := actuator.Open(actuator.Config{Host: agent, Network: identity, Authority: "north", State: "orders.state"})
+//	a, err := actuator.Open(actuator.Config{Host: agent, Network: identity, Authority: "north", State: "orders.state", Missed: alarm})
 //	defer a.Close()
 //	err = a.Run(ctx, func(ctx context.Context, order actuator.Order) error {
 //		if order.Superseded {
@@ -10,7 +10,7 @@
 //	})
 //
 // An order is a saved tally with a winner. The actuator believes nothing of its host but signed
-// evidence, so a compromised host can keep an order from it, and can neither invent nor repeat one.
+// evidence, so a compromised host can keep an order from it, and can neither invent nor repeat one, nor pass an old one off as the newest.
 package actuator
 
 import (
@@ -53,7 +53,7 @@ type Host interface {
 	SlotsWithEvidence(ctx context.Context, authority string, from uint64, limit uint32) ([]*client.Result, error)
 }
 
-// Config describes an actuator. The first four fields are required.
+// Config describes an actuator. The first five fields are required.
 type Config struct {
 	Host Host
 	// Network is the network's identity. Get it from the operator, and never from the host.
@@ -61,6 +61,9 @@ type Config struct {
 	Authority string
 	// State is the path of the file that records what has been done. If it is lost or restored, orders in force may come again, as interrupted.
 	State string
+	// Missed is given each order that has expired before it could be handed over, as far back as the manifest's
+	// longest validity, and again after each start. It is no ground for acting, but for an alarm unless it is superseded.
+	Missed func(Order)
 
 	// Subject says what an order is about, or returns false if it is not for this program. An order
 	// supersedes only those with the same subject. By default the subject is the motion's body. It must be safe for concurrent use.
@@ -71,11 +74,8 @@ type Config struct {
 	// AtLeast makes an order of an inconclusive amount too, if it certifies a lower bound. Its Winner is empty, and the bound is Amount.AtLeast.
 	AtLeast bool
 	// Lapsed is given an order that was begun and has expired unfinished, as after a long crash, or that this Config no longer takes. It is
-	// no ground for acting any more, but the equipment may be half way. The order is logged in any case.
+	// no ground for acting any more, but the equipment may be half way. Without Lapsed, Missed gets it.
 	Lapsed func(Order)
-	// Missed, if set, is given each order that has expired before it could be handed over, as far back as the manifest's
-	// longest validity, and again after each start. It is no ground for acting, but for an alarm unless it is superseded.
-	Missed func(Order)
 	// Seen, if set, is given orders as soon as they are verified: also those that are finished, expired or dated ahead, in any order,
 	// and again after each start. After a long absence it gets those of that time too. It is for a program that works out from all of them what is wanted. It must be safe for concurrent use.
 	Seen func([]*verify.Outcome)
@@ -109,7 +109,7 @@ type Order struct {
 	Superseded bool
 	// Interrupted is set if the order was handed over before and not finished, or is from before the start, which the state file may have lost. It may be done in part, or in full.
 	Interrupted bool
-	// Unsure is set if the voters could not be asked whether a newer order has been saved. If acting on an old one would do harm, return an error.
+	// Unsure is set if the order is over a second old, and no quorum of voters has signed that all newer ones are known. If acting on an old one would do harm, return an error.
 	Unsure bool
 	// Last is the newest order on the subject that was finished without being superseded. Its Slot is 0 if none is remembered.
 	Last Finished
@@ -150,6 +150,8 @@ type Actuator struct {
 	newest atomic.Pointer[verify.Network]
 	// feeders is its table for the authority.
 	feeders atomic.Pointer[verify.FeederTable]
+	// acts is set if Run was given an action.
+	acts bool
 	// gaveUp is when a wait for newer orders last ran out. It is Run's own.
 	gaveUp time.Time
 	// questions are those that run for held orders.
@@ -183,9 +185,8 @@ type Actuator struct {
 	newestStep uint64
 	// The maps are by slot.
 	waiting map[uint64]*waiting
-	// settled holds the slots, of those that may be in force, which need not be read again. Each has the time
-	// from which that is so: a tally that seemed expired, and was not verified, is read again if the clock is put back.
-	settled map[uint64]time.Time
+	// settled holds the slots, of those that may be in force, which need not be read again.
+	settled map[uint64]bool
 	// known holds those of them whose outcomes are verified, each with the slot of the round before it.
 	known    map[uint64]uint64
 	unjudged map[uint64]unjudged
@@ -197,6 +198,9 @@ func Open(config Config) (*Actuator, error) {
 	if config.Host == nil || config.Network == "" || config.Authority == "" || config.State == "" {
 		return nil, errors.New("an actuator needs a host, the network's identity, an authority and a state file")
 	}
+	if config.Missed == nil {
+		return nil, errors.New("an actuator needs Config.Missed, to raise an alarm: a slow disk or a restart can outlast an order")
+	}
 	if config.Subject == nil {
 		config.Subject = func(o *verify.Outcome) (string, bool) { return string(o.Body), true }
 	}
@@ -204,7 +208,7 @@ func Open(config Config) (*Actuator, error) {
 		config.Steps = func([]byte) []string { return nil }
 	}
 	if config.Lapsed == nil {
-		config.Lapsed = func(Order) {}
+		config.Lapsed = config.Missed
 	}
 	if config.Log == nil {
 		config.Log = slog.Default()
@@ -225,7 +229,7 @@ func Open(config Config) (*Actuator, error) {
 	a := &Actuator{
 		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1), catchingUp: make(chan struct{}, 1),
 		found: make(chan struct{}, 1), reread: make(chan struct{}, 1), gap: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
-		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
+		waiting: map[uint64]*waiting{}, settled: map[uint64]bool{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
 		readingPast: make(chan struct{}, 1), stuck: make(chan struct{}, 1),
 	}
 	a.clock = force.NewClock(config.Now, a.HostTime)
@@ -251,7 +255,11 @@ func (a *Actuator) Close() error {
 
 // Run hands each order to act, one at a time. It outlasts anything that the host does, and returns when ctx ends or the
 // state file cannot be written. On a first start it also returns if the host refuses it, or is not of the network or the authority.
+// A program that goes by Config.Seen alone may give no action.
 func (a *Actuator) Run(ctx context.Context, act Action) error {
+	if a.acts = act != nil; !a.acts {
+		act = func(context.Context, Order) error { return nil }
+	}
 	began := time.Now()
 	defer a.questions.Wait()
 	group, ctx := errgroup.WithContext(ctx)

@@ -31,6 +31,7 @@ func (c crowded) SlotsWithEvidence(ctx context.Context, authority string, from u
 }
 
 func TestManyActuatorsThatAskAtOnceAllGetTheVotersWord(t *testing.T) {
+	tooltest.Slow(t)
 	body := sim.Layout("a-b")
 	main := &body.Authorities[0]
 	main.Deadline, main.MaxValidity = 2*time.Second, time.Minute

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
@@ -26,8 +27,19 @@ const (
 var errNoHost = errors.New("the host does not answer")
 
 // Current returns nil once every order that was opened since a time, and has been saved, is known here. Otherwise it says why
-// one may be missing, at the latest when ctx ends. It is the word of the host, which asks the voters. Run must be running.
+// one may be missing, at the latest when ctx ends. It is the word of the host, which asks the voters: see Confirm. Run must be running.
 func (a *Actuator) Current(ctx context.Context, since time.Time) error {
+	if err := a.readSince(ctx, since); err != nil || a.isJustNow(since) {
+		return err
+	}
+	_, err := a.surveySince(ctx, since, false)
+	return err
+}
+
+func (a *Actuator) isJustNow(t time.Time) bool { return a.clock.Latest().Sub(t).Abs() < justNow }
+
+// readSince takes the rounds since a time that are in the backlog, or are the host's newest.
+func (a *Actuator) readSince(ctx context.Context, since time.Time) error {
 	select {
 	case <-a.trusting:
 	case <-ctx.Done():
@@ -41,28 +53,31 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 			return err
 		}
 	}
-	if err := a.readLatest(ctx, from); err != nil || a.clock.Latest().Sub(since).Abs() < justNow {
-		return err
-	}
+	return a.readLatest(ctx, from)
+}
+
+// surveySince has the voters asked about the slots since a time. If signed is set, the survey has a word, which may be still to come.
+func (a *Actuator) surveySince(ctx context.Context, since time.Time, signed bool) (*survey, error) {
+	from := a.slotAt(since)
 	if len(a.staleMarks(from)) > 0 { // Otherwise it need not wait for a turn.
 		if err := a.rereadMarked(ctx, from); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	s, err := a.awaitSurvey(ctx, from)
+	s, err := a.awaitSurvey(ctx, from, signed)
 	if err == nil && age(s.began) > justNow { // Its answers are no newer than its question. The next has less to ask.
-		s, err = a.awaitSurvey(ctx, from)
+		s, err = a.awaitSurvey(ctx, from, signed)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if age(s.began) > a.slowestAnswer() {
-		return a.noWord()
+		return nil, a.noWord()
 	}
 	if err := a.readLatest(ctx, from); err != nil {
-		return err
+		return nil, err
 	}
-	return a.crossing(s, from)
+	return s, a.crossing(s, from)
 }
 
 // crossing returns an error if a step has been saved while an earlier one's round is open. That one may yet replace its order.
@@ -143,20 +158,24 @@ type survey struct {
 	// openSteps holds the slots in which a dispatcher's step is being voted on.
 	openSteps []uint64
 	err       error
+	// word is nil unless somebody wants the voters' signatures too.
+	word *word
 }
 
 // age takes the wall clock too, since only that counts a suspension.
 func age(from time.Time) time.Duration { return max(time.Since(from), time.Since(from.Round(0))) }
 
-func (a *Actuator) awaitSurvey(ctx context.Context, from uint64) (*survey, error) {
+func (a *Actuator) awaitSurvey(ctx context.Context, from uint64, signed bool) (*survey, error) {
 	a.mu.Lock()
 	s := a.lastSurvey
-	if s == nil || s.from > from || age(s.began) > justNow/2 {
+	if s == nil || s.from > from || age(s.began) > justNow/2 || (signed && s.word == nil) {
 		if a.nextSurvey == nil {
 			a.nextSurvey = &survey{from: from, done: make(chan struct{})}
 		}
 		s = a.nextSurvey
-		s.from = min(s.from, from)
+		if s.from = min(s.from, from); signed && s.word == nil {
+			s.word = &word{done: make(chan struct{})}
+		}
 		signal(a.wanted)
 	}
 	a.mu.Unlock()
@@ -173,6 +192,8 @@ func (a *Actuator) awaitSurvey(ctx context.Context, from uint64) (*survey, error
 
 // keepSurveying also stands in for the reports that a host outside the electorate does not give.
 func (a *Actuator) keepSurveying(ctx context.Context) {
+	var hearings sync.WaitGroup
+	defer hearings.Wait()
 	for slow := 0; ctx.Err() == nil; pause(ctx, retryAfter, a.wanted) {
 		reports, recent := a.hostReports(), a.slotAt(a.clock.Own().Add(-recentSlots))
 		a.mu.Lock()
@@ -186,6 +207,9 @@ func (a *Actuator) keepSurveying(ctx context.Context) {
 		a.mu.Unlock()
 		if s == nil {
 			continue
+		}
+		if s.word != nil {
+			hearings.Go(func() { a.hearVoters(ctx, s) })
 		}
 		s.unknown, s.err = a.list(ctx, s)
 		close(s.done)
@@ -262,6 +286,5 @@ func (a *Actuator) isKnown(slot uint64) bool {
 }
 
 func (a *Actuator) knows(slot uint64) bool {
-	from, settled := a.settled[slot]
-	return (settled && from.IsZero()) || a.unused.has(slot, a.clock.Own())
+	return a.settled[slot] || a.unused.has(slot, a.clock.Own())
 }

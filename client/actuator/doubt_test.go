@@ -35,6 +35,7 @@ type ticking struct {
 func newTicking(t *testing.T, h *history) *ticking {
 	began := time.Now()
 	s := &ticking{script: newScript(t, h.first, h.now), missed: make(chan actuator.Order, 8)}
+	s.voters = h.voters
 	s.trueTime = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began) - time.Second) }
 	s.hostClock = func() time.Time { return s.trueTime().Add(time.Duration(s.hostOff.Load())) }
 	return s

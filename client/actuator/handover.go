@@ -2,6 +2,7 @@ package actuator
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ type waiting struct {
 	held bool
 	// current asks, while it is held, whether all newer orders are known.
 	current question
+	// unconfirmed is why its last yes was only the host's word.
+	unconfirmed error
 }
 
 // next returns the oldest order that is to be handed over or reported. One that has failed goes after those that have waited longer for a try.
@@ -69,11 +72,12 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	// The state file may be an older copy, and no program can tell. So it is no witness of what was done before the start.
 	doubted := w.Opened.Before(a.clock.Began())
 	order := a.describe(ctx, w)
+	var doubt error
 	if !order.Superseded && a.left(w) >= 0 {
-		err := a.askForNewer(ctx, w)
+		doubt = a.askForNewer(ctx, w)
 		order = a.describe(ctx, w)
-		order.Unsure = !order.Superseded && (order.Unsure || err != nil)
-		if err != nil && !order.Superseded && (w.resumed || (doubted && !order.Interrupted)) && a.hold(ctx, w) {
+		order.Unsure = !order.Superseded && (order.Unsure || doubt != nil)
+		if !hostKnows(doubt) && !order.Superseded && (w.resumed || (doubted && !order.Interrupted)) && a.hold(ctx, w) {
 			w.tried, w.held = time.Now(), true
 			return nil
 		}
@@ -89,7 +93,7 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	}
 	log := a.config.Log.With("slot", order.Slot, "id", order.ID, "winner", order.Winner)
 	if left < 0 {
-		if !w.reported && (order.Interrupted || a.config.Missed == nil) {
+		if !w.reported && order.Interrupted {
 			log.Warn("order expired unfinished", "interrupted", order.Interrupted)
 		}
 		return a.lapse(w, order)
@@ -102,9 +106,9 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	order.Interrupted = order.Interrupted || doubted
 	log.Info("order begun", "superseded", order.Superseded, "interrupted", order.Interrupted, "unsure", order.Unsure)
 	if !order.Superseded && age(asked) > justNow { // The disk or the log was slow, or the program was paused.
-		err := a.askForNewer(ctx, w)
+		doubt = a.askForNewer(ctx, w)
 		since := a.describe(ctx, w)
-		order.Superseded, order.Unsure = since.Superseded, !since.Superseded && (since.Unsure || err != nil)
+		order.Superseded, order.Unsure = since.Superseded, !since.Superseded && (since.Unsure || doubt != nil)
 	}
 	// Nothing may come between this look at the clock and act. The context alone would not do, since its timer can be late.
 	if inForce.Err() != nil || a.left(w) < 0 {
@@ -114,7 +118,7 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	failure := act(inForce, order)
 	if failure != nil {
 		log.Warn("order failed, and will be tried again", "error", failure)
-		w.tried = time.Now()
+		a.tryAgain(ctx, w, errors.Is(doubt, errNoAnswer))
 		return ctx.Err()
 	}
 	if err := a.finish(w, !order.Superseded); err != nil {
@@ -124,25 +128,42 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	return nil
 }
 
-// askForNewer is Current for an order. A wait that has run out stands for the next orders too, or each would hold up the rest.
+// askForNewer is newerThan, for askFor at most. A wait that has run out stands for the next orders too, or each would hold up the rest.
 func (a *Actuator) askForNewer(ctx context.Context, w *waiting) error {
 	a.mu.Lock()
-	cleared, asking := w.current.holds(), w.current.running
+	cleared, asking, unconfirmed := w.current.holds(), w.current.running, w.unconfirmed
 	a.mu.Unlock()
 	switch {
 	case cleared:
-		return nil
+		return unconfirmed
 	case asking, time.Since(a.gaveUp) < retryAfter && w.found.Before(a.gaveUp.Add(-askFor)):
 		return a.noWord()
 	}
 	brief, cancel := context.WithTimeout(ctx, min(askFor, a.left(w)/2))
 	defer cancel()
-	err := a.Current(brief, w.Opened)
+	err := a.newerThan(brief, w)
 	if err != nil && brief.Err() != nil {
 		a.gaveUp = time.Now()
 	}
 	return err
 }
+
+// newerThan is Confirm for an order, or Current if it has only just been opened or nothing acts on it. Once the host has answered, it waits for askFor at most.
+func (a *Actuator) newerThan(ctx context.Context, w *waiting) error {
+	if err := a.readSince(ctx, w.Opened); err != nil || a.isJustNow(w.Opened) {
+		return err
+	}
+	s, err := a.surveySince(ctx, w.Opened, a.acts)
+	if err != nil || !a.acts {
+		return err
+	}
+	brief, cancel := context.WithTimeout(ctx, askFor)
+	defer cancel()
+	return a.awaitWord(brief, s, w.Opened)
+}
+
+// hostKnows reports whether newerThan lacks no more than the voters' signatures. No order is held for those, since it may be a trip.
+func hostKnows(err error) bool { return err == nil || errors.Is(err, errUnconfirmed) }
 
 // record makes a change under a.mu, and saves the state if it says so.
 func (a *Actuator) record(change func() (save bool)) error {
@@ -174,7 +195,7 @@ func (a *Actuator) lapse(w *waiting, order Order) error {
 	case w.reported:
 	case order.Interrupted:
 		a.config.Lapsed(order)
-	case a.config.Missed != nil:
+	default:
 		a.config.Missed(order)
 	}
 	w.reported = true

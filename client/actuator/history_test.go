@@ -32,6 +32,8 @@ type history struct {
 	older, elsewhere, newer, brief, last, other, renewed *client.Result
 	now                                                  time.Time
 	operator                                             keys.Secret
+	// voters are the keys of a to d.
+	voters []keys.Seed
 	// amount has ownSteps, and foreignAmount others.
 	amount, foreignAmount *client.Result
 	// rounds holds every round from older to newer, also any that was undecided.
@@ -43,6 +45,9 @@ var ownSteps = []string{"10", "20"}
 func makeHistory(t *testing.T) *history {
 	m := startMesh(t, 2*time.Second)
 	h := &history{first: m.Chain, operator: m.Operator}
+	for _, secret := range m.Secrets[:4] {
+		h.voters = append(h.voters, secret.Signing)
+	}
 	h.older = decide(t, m, "main", "older", "feeder 7", time.Minute)
 	h.elsewhere = decide(t, m, "main", "elsewhere", "feeder 8", time.Minute)
 	h.newer = decide(t, m, "main", "newer", "feeder 7", time.Minute)
@@ -71,12 +76,13 @@ func makeHistory(t *testing.T) *history {
 	return h
 }
 
-// recording is a history's file. Its operator's key is of no network but this one.
+// recording is a history's file. Its keys are of no network but this one.
 type recording struct {
 	Chains          [][][]byte
 	Results, Rounds [][]byte
 	Now             time.Time
 	Operator        keys.Seed
+	Voters          []keys.Seed
 }
 
 func (h *history) chains() []**manifest.Chain {
@@ -88,7 +94,7 @@ func (h *history) results() []**client.Result {
 }
 
 func (h *history) save() {
-	r := recording{Now: h.now, Operator: h.operator.Signing}
+	r := recording{Now: h.now, Operator: h.operator.Signing, Voters: h.voters}
 	for _, chain := range h.chains() {
 		r.Chains = append(r.Chains, (*chain).Files())
 	}
@@ -112,7 +118,7 @@ func loadHistory(t *testing.T) *history {
 		tooltest.Must(0, proto.Unmarshal(data, result))
 		return result
 	}
-	h := &history{now: r.Now, operator: keys.Secret{Signing: r.Operator}}
+	h := &history{now: r.Now, operator: keys.Secret{Signing: r.Operator}, voters: r.Voters}
 	for i, chain := range h.chains() {
 		*chain = tooltest.Must(manifest.NewChain(keys.Standard, r.Chains[i]...))
 	}

@@ -34,11 +34,28 @@ func (a *Actuator) hold(ctx context.Context, w *waiting) bool {
 	if age(heard) < heardFor && (time.Since(w.found) >= patience || left < patience/2) {
 		return false
 	}
-	a.ask(ctx, &w.current, left, func(ctx context.Context) bool { return a.Current(ctx, w.Opened) == nil })
+	a.ask(ctx, &w.current, left, func(ctx context.Context) bool {
+		err := a.newerThan(ctx, w)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		w.unconfirmed = err
+		return hostKnows(err)
+	})
 	if w.resumed && a.network != nil {
 		a.ask(ctx, &a.inTouch, left, a.knowsPresent)
 	}
 	return true
+}
+
+// tryAgain puts a failed order back in line. If the voters' word came too late for it, as it always does over slow links, that is awaited meanwhile.
+func (a *Actuator) tryAgain(ctx context.Context, w *waiting, wordWasLate bool) {
+	left := a.left(w)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if w.tried, w.current.yes = time.Now(), (time.Time{}); wordWasLate && !w.current.running {
+		w.unconfirmed = nil
+		a.ask(ctx, &w.current, left, func(ctx context.Context) bool { return a.Confirm(ctx, w.Opened) == nil })
+	}
 }
 
 // holdsBriefly reports whether an order is held that is about to come. One that waits for an absent host or quorum may never.

@@ -206,7 +206,7 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 			a.newestStep = max(a.newestStep, o.Slot)
 		}
 		_, again := a.known[o.Slot]
-		a.known[o.Slot], a.settled[o.Slot] = o.Previous, time.Time{}
+		a.known[o.Slot], a.settled[o.Slot] = o.Previous, true
 		delete(a.unjudged, o.Slot)
 		a.unmark(o.Slot)
 		if b := &a.state.Backlog; b.Next == 0 && a.config.Seen != nil && o.Slot >= oldest {
@@ -218,7 +218,7 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 		}
 	}
 	for _, o := range outcomes {
-		if _, settled := a.settled[o.Previous]; !settled && o.Previous >= max(oldest, 1) {
+		if !a.settled[o.Previous] && o.Previous >= max(oldest, 1) {
 			signal(a.reread) // A round has passed unseen, as while the host was cut off.
 			signal(a.gap)
 		}

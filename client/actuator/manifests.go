@@ -152,6 +152,14 @@ func (a *Actuator) Proposers(o *verify.Outcome) []verify.Proposer {
 // Feeders returns the authority's feeder table by the newest manifest, or nil until one has been read. It is the same pointer until the next manifest.
 func (a *Actuator) Feeders() *verify.FeederTable { return a.feeders.Load() }
 
+// FeedersAt returns that table as it was when a round was opened, or nil until a manifest has been read.
+func (a *Actuator) FeedersAt(opened time.Time) *verify.FeederTable {
+	if network := a.newest.Load(); network != nil {
+		return network.FeedersAt(a.config.Authority, opened)
+	}
+	return nil
+}
+
 // noteTerm stores the newest term that has begun, so that no host can take the actuator back to an earlier one's handover. It needs a.mu.
 func (a *Actuator) noteTerm(network *verify.Network) error {
 	if a.network != nil { // Either may have learned of it while the other was being opened.

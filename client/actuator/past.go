@@ -12,6 +12,15 @@ import (
 // Unlike Current it passes over a slot that is overdue, stranded or pruned, since that may never show more. PrunedBefore tells of the last kind.
 // It needs both those functions, and Run must be running.
 func (a *Actuator) ReadPast(ctx context.Context, since, before time.Time) error {
+	return a.readPast(ctx, since, before, true)
+}
+
+// CatchUp is ReadPast for the orders since the state file was made. It costs nothing unless some have passed unread.
+func (a *Actuator) CatchUp(ctx context.Context, before time.Time) error {
+	return a.readPast(ctx, time.Time{}, before, false)
+}
+
+func (a *Actuator) readPast(ctx context.Context, since, before time.Time, withEarlier bool) error {
 	unread := fmt.Errorf("older slots of %q are still being read", a.config.Authority)
 	select {
 	case <-a.trusting:
@@ -36,7 +45,7 @@ func (a *Actuator) ReadPast(ctx context.Context, since, before time.Time) error 
 		signal(a.stuck)
 		return unread
 	}
-	if earlier {
+	if earlier && withEarlier {
 		return unread
 	}
 	return a.readUnknown(ctx, max(from, b.Next, oldest, 1), a.slotAt(before))

@@ -3,7 +3,6 @@ package actuator
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 )
@@ -35,7 +34,7 @@ func (a *Actuator) settleWithout(ctx context.Context, r *client.Result) {
 	if unread && !a.streamHadAll(ctx, slot) {
 		a.notePruned(slot + 1)
 	}
-	a.settle(slot, time.Time{})
+	a.settle(slot)
 }
 
 // streamHadAll reports whether the stream has given whatever a pruned slot held. The stream itself may be slow

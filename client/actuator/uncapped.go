@@ -99,3 +99,8 @@ func (a *Actuator) closed(o *verify.Outcome) bool {
 	closed, _ := a.state.closed(o)
 	return closed
 }
+
+// seemsExpired takes the host's word. By lying it could only withhold an order.
+func (a *Actuator) seemsExpired(r *client.Result) bool {
+	return r.GetState() == client.Saved && r.GetExpires() != nil && r.GetExpires().AsTime().Before(a.clock.Own())
+}

@@ -196,13 +196,12 @@ func (a *Actuator) unsettled() (slots []uint64) {
 	oldest, present := a.window()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	now := a.clock.Own()
 	a.passKnown(oldest) // Under a short cap on validity, it may not have got there yet.
-	maps.DeleteFunc(a.settled, func(slot uint64, _ time.Time) bool { return slot < oldest })
+	maps.DeleteFunc(a.settled, func(slot uint64, _ bool) bool { return slot < oldest })
 	maps.DeleteFunc(a.known, func(slot, _ uint64) bool { return slot < oldest })
 	maps.DeleteFunc(a.unjudged, func(slot uint64, u unjudged) bool { return slot < oldest && time.Since(u.since) > keptUnjudged })
 	for slot := present; slot >= max(oldest, 1); slot-- {
-		if from, known := a.settled[slot]; !known || !now.After(from) {
+		if !a.settled[slot] {
 			slots = append(slots, slot)
 		}
 	}
@@ -212,8 +211,6 @@ func (a *Actuator) unsettled() (slots []uint64) {
 // read lists the unsettled slots, and reports whether all up to owed are settled now. It goes from the newest
 // to the oldest, so that an order is known to be superseded before it is handed over.
 func (a *Actuator) read(ctx context.Context, owed uint64) bool {
-	// Most tallies have expired, and matter only if they supersede an older one that has not. So they are checked only then.
-	var expired []*client.Result
 	for slots := a.unsettled(); len(slots) > 0; {
 		n := 1
 		for n < len(slots) && slots[0]-slots[n] < slotsAtOnce {
@@ -230,10 +227,8 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 		for _, r := range slices.Backward(results) {
 			switch {
 			case !slices.Contains(wanted, r.GetSlot()):
-			case a.seemsExpired(r) && !a.awaitsBefore(r.GetSlot()):
-				expired = append(expired, r)
 			case r.GetState() == client.Saved:
-				check, expired = append(append(check, expired...), r), nil
+				check = append(check, r)
 			case holdsNoTally(r):
 				a.settleWithout(ctx, r)
 			default:
@@ -242,28 +237,7 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 		}
 		a.take(ctx, check)
 	}
-	// A slot that is still unknown may turn out to hold an order, so the expired tallies after it are checked as well.
-	from, _ := a.window()
-	expired = slices.DeleteFunc(expired, func(r *client.Result) bool { return r.GetSlot() < from })
-	if a.config.Missed != nil || a.config.Seen != nil {
-		a.take(ctx, expired)
-		expired = nil
-	}
-	for _, slot := range slices.Backward(a.unsettled()) {
-		oldest := len(expired) - 1
-		if oldest < 0 || expired[oldest].GetSlot() != slot {
-			a.take(ctx, expired)
-			return slot > owed
-		}
-		a.settle(slot, expired[oldest].GetExpires().AsTime())
-		expired = expired[:oldest]
-	}
-	return true
-}
-
-// seemsExpired takes the host's word. By lying it could only withhold an order.
-func (a *Actuator) seemsExpired(r *client.Result) bool {
-	return r.GetState() == client.Saved && r.GetExpires() != nil && r.GetExpires().AsTime().Before(a.clock.Own())
+	return !slices.ContainsFunc(a.unsettled(), func(slot uint64) bool { return slot <= owed })
 }
 
 // holdsNoTally reports whether the host says that a slot will never show one.
@@ -271,20 +245,9 @@ func holdsNoTally(r *client.Result) bool {
 	return r.GetState() == client.Empty || r.GetState() == client.Archived || (r.GetState() == client.Failed && len(r.GetEvidence()) > 0)
 }
 
-// awaitsBefore reports whether an order in an earlier slot is unfinished.
-func (a *Actuator) awaitsBefore(slot uint64) bool {
+func (a *Actuator) settle(slot uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.ContainsFunc(slices.Collect(maps.Keys(a.waiting)), func(other uint64) bool { return other < slot })
-}
-
-func (a *Actuator) settle(slot uint64, from time.Time) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if _, known := a.known[slot]; !known {
-		a.settled[slot] = from
-	}
-	if from.IsZero() {
-		a.unmark(slot)
-	}
+	a.settled[slot] = true
+	a.unmark(slot)
 }

@@ -88,6 +88,10 @@ type script struct {
 	manifests [][]byte
 	loads     int
 	listed    []*client.Result
+	// voters answer challenges, and know of the rounds that are listed or hidden. relay, if set, is what the host makes of a challenge.
+	voters []keys.Seed
+	hidden []*client.Result
+	relay  func(*qmeshv1.Challenge) (*qmeshv1.Testimonies, error)
 	// pruned makes the slots before those read as archived.
 	pruned   bool
 	listings int
@@ -218,7 +222,7 @@ func (s *script) send(results ...*client.Result) {
 }
 
 func (s *script) config() actuator.Config {
-	return actuator.Config{Host: s, Network: s.network, Authority: "main", State: s.state, Log: slog.New(slog.NewTextHandler(s, nil)), Now: func() (now time.Time) {
+	return actuator.Config{Host: s, Network: s.network, Authority: "main", State: s.state, Missed: func(actuator.Order) {}, Log: slog.New(slog.NewTextHandler(s, nil)), Now: func() (now time.Time) {
 		s.with(func() { now = s.now })
 		return now
 	}}
@@ -243,6 +247,9 @@ func run(t *testing.T, config actuator.Config) *running {
 	r := &running{t: t, patience: hosttest.WaitLimit / 3, orders: make(chan actuator.Order), lapsed: make(chan actuator.Order, 8), answer: make(chan error)}
 	before := time.Now()
 	config.Lapsed = func(order actuator.Order) { r.lapsed <- order }
+	if config.Missed == nil {
+		config.Missed = func(actuator.Order) {}
+	}
 	a := tooltest.Must(actuator.Open(config))
 	after := time.Now()
 	r.Actuator, r.started = a, func() (time.Time, time.Time) {

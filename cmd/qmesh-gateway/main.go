@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -33,7 +32,8 @@ func newRoot() *cobra.Command {
 			lines := logqueue.New(cmd.ErrOrStderr())
 			defer lines.End()
 			log := slog.New(siem.Split{Handler: slog.NewTextHandler(lines, nil), Events: slog.NewJSONHandler(lines, nil)})
-			if name != "convert" && centre.Describes(args[0]) {
+			logqueue.TakeLibraries(log)
+			if centre.Describes(args[0]) {
 				return withOutstation(cmd, args[0], log)
 			}
 			g, err := gateway.Load(args[0], log)
@@ -52,20 +52,10 @@ func newRoot() *cobra.Command {
 			if err := g.Check(); err != nil {
 				return err
 			}
-			needs := strings.Join(g.Needs(), "\n")
-			fmt.Fprintln(cmd.OutOrStdout(), "The file is sound.", g.Summary())
-			if g.Converted() {
-				fmt.Fprintln(cmd.OutOrStdout(), strings.TrimSpace("It has rows of an earlier release. `qmesh-gateway convert` prints it with breakers and levels.\n"+needs))
-			}
-			return nil
-		}),
-		withFile("convert", "Print a configuration of an earlier release with declared breakers and levels", func(cmd *cobra.Command, g *gateway.Gateway) error {
-			text, err := g.Print(cmd.Flags().Arg(0))
-			if err == nil {
-				_, err = cmd.OutOrStdout().Write(text)
-			}
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), "The file is sound.", g.Summary())
 			return err
 		}),
+		newConvertCommand(),
 		withFile("run", "Run the gateway until it is stopped", func(cmd *cobra.Command, g *gateway.Gateway) error {
 			return g.Serve(cmd.Context(), cmd.Flags().Arg(0))
 		}),

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -19,5 +20,17 @@ func withOutstation(cmd *cobra.Command, path string, log *slog.Logger) error {
 		return display.Run(cmd.Context())
 	}
 	_, err = fmt.Fprintln(cmd.OutOrStdout(), "The file is sound. It describes an outstation.")
+	return err
+}
+
+// convertOutstation only checks such a file, since its form has never changed.
+func convertOutstation(cmd *cobra.Command, path string, inPlace bool) error {
+	if _, err := centre.Load(path, slog.New(slog.DiscardHandler)); err != nil || inPlace {
+		return err
+	}
+	text, err := os.ReadFile(path)
+	if err == nil {
+		_, err = cmd.OutOrStdout().Write(text)
+	}
 	return err
 }

@@ -192,20 +192,24 @@ func TestTwoLabsShareOneRunThroughFaults(t *testing.T) {
 	defer func() { _ = port.Close() }()
 	unique := netip.MustParseAddrPort(port.Address).Port()
 	machines := fmt.Sprintf("127.%d.%d.1,127.%[1]d.%[2]d.2", unique>>8, unique&0xff)
-	longEnough(t, 8*time.Second, 7, 0, func(first, duration string) {
+	out := longEnough(t, 8*time.Second, 7, 0, func(first, duration string) {
 		start, dirs := fmt.Sprint(time.Now().Unix()), []string{first, t.TempDir()}
 		done := make(chan struct{})
 		for index, dir := range dirs {
 			go func() {
 				defer func() { done <- struct{}{} }()
 				wantStatus(t, lab(t, "run", "testdata/faults.toml", "--set", "duration="+duration, "--out", dir,
-					"--machines", machines, "--index", fmt.Sprint(index), "--ports", "12000-12010", "--start", start), 0)
+					"--machines", machines, "--index", fmt.Sprint(index), "--ports", "12000-12010", "--start", start, "--trace"), 0)
 			}()
 		}
 		<-done
 		<-done
 		wantVerdict(t, lab(t, "check", dirs[0], dirs[1]), dirs[0])
 	})
+	// No quorum is on one machine, so a reply can be followed only with both machines' traces.
+	if trace := string(tooltest.Must(os.ReadFile(filepath.Join(out, "trace.txt")))); !strings.Contains(trace, "  reply  ") {
+		t.Errorf("no reply was followed:\n%s", trace)
+	}
 }
 
 func TestALabThatIsStoppedLeavesNoHostRunning(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,7 +55,7 @@ writes only its record: gather the folders and pass them to "qmesh-lab check".`,
 			if dilate < 1 || dilate > maxDilation {
 				return fmt.Errorf("--dilate %d: want 1 to %d", dilate, maxDilation)
 			}
-			if err := dilation.Enter(dilate); err != nil {
+			if err := dilation.Enter(dilate, cmp.Or(options.Spread.Start, time.Now())); err != nil {
 				return err
 			}
 			options.Progress = cmd.ErrOrStderr()
@@ -77,8 +78,6 @@ writes only its record: gather the folders and pass them to "qmesh-lab check".`,
 	flags.StringVar(&ports, "ports", "", "the `FIRST-LAST` TCP ports that each machine may use")
 	flags.StringVar(&start, "start", "", "the earliest `time` for the warm-up to begin, in Unix seconds or RFC 3339")
 	cmd.MarkFlagsRequiredTogether("machines", "index", "ports", "start")
-	cmd.MarkFlagsMutuallyExclusive("machines", "dilate")
-	cmd.MarkFlagsMutuallyExclusive("machines", "trace")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }

@@ -59,12 +59,15 @@ func audit(ctx context.Context, service qmeshv1connect.AuditServiceClient, name 
 		return err
 	}
 	host, _ := chain.Latest().HostByName(name) // ReadLog has found it.
-	report, err := view.replay(chain, host, func(from block.LogPosition) (_ block.Page, err error) {
-		page := first
-		if from != 0 {
-			page, err = readLog(reading, service, name, from)
+	pages := pager{read: func(ctx context.Context, from block.LogPosition) (block.Page, error) {
+		page, err := readLog(ctx, service, name, from)
+		return pageOf(page), err
+	}}
+	report, err := view.replay(chain, host, func(from block.LogPosition) (block.Page, error) {
+		if from == 0 {
+			return pageOf(first), nil
 		}
-		return block.Page{At: block.LogPosition(page.GetPosition()), Data: page.GetData(), End: block.LogPosition(page.GetEnd())}, err
+		return pages.page(reading, from)
 	})
 	if err != nil && errors.Is(reading.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("no verdict: the log of host %q has not ended within %v; the host may be stalling, so run `qmesh log` on it, or raise --timeout", name, timeout)
@@ -79,6 +82,10 @@ func audit(ctx context.Context, service qmeshv1connect.AuditServiceClient, name 
 		}
 	}
 	return view.print(report)
+}
+
+func pageOf(r *qmeshv1.ReadLogResponse) block.Page {
+	return block.Page{At: block.LogPosition(r.GetPosition()), Data: r.GetData(), End: block.LogPosition(r.GetEnd())}
 }
 
 func readLog(ctx context.Context, service qmeshv1connect.AuditServiceClient, name string, from block.LogPosition) (*qmeshv1.ReadLogResponse, error) {

@@ -19,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -34,6 +35,10 @@ const readTimeout = 20 * time.Second
 type target struct {
 	folder  *config.Folder
 	api, ca string
+	// ownCredentials takes them from the folder, whatever the environment holds.
+	ownCredentials bool
+	// newest is the manifest in the folder that was dialled, if a credential has needed it.
+	newest *manifest.Body
 }
 
 func targetFlags(command *cobra.Command) *target {
@@ -101,7 +106,7 @@ func (t *target) connect(agent string) (*client.Conn, string, error) {
 }
 
 func (t *target) credential(agent string) (string, error) {
-	if token := os.Getenv(credentialVariable); token != "" {
+	if token := os.Getenv(credentialVariable); token != "" && !t.ownCredentials {
 		return token, nil
 	}
 	book, err := credential.Open(*t.folder)
@@ -118,6 +123,9 @@ func (t *target) credential(agent string) (string, error) {
 	id, known := chain.Latest().AgentByName(agent)
 	if !known {
 		return "", fmt.Errorf("this host has no agent %q", agent)
+	}
+	if t.api == "" {
+		t.newest = &chain.Latest().Body
 	}
 	return book.Agent(chain, id), nil
 }

@@ -179,3 +179,34 @@ func TestRestoredFolderRevivesNoCredentialWithNoNeighbour(t *testing.T) {
 		}
 	})
 }
+
+func TestRecoveredHostBesideADeadNeighbourTakesNoCredentialUntilAllAreReplaced(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b a-c"))
+		folder := mesh.Folder("a")
+		dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
+		mesh.AwaitReady("a")
+		mesh.Stop("b")
+		printedCredential(t, folder, "--replace")
+		mesh.Stop("a")
+		mesh.Stop("c")
+		mesh.Wipe("a")
+		tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+		mesh.Start("b")
+		mesh.Start("a")
+		time.Sleep(20 * time.Second)
+		mesh.Stop("a")
+		mesh.Start("a")
+		if time.Sleep(20 * time.Second); credentialWorks(t, mesh, dead) {
+			t.Error("the replaced credential works again")
+		}
+		if _, said := hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.OperatorServiceStatusProcedure, dead, "{}"); !strings.Contains(string(said), "no answer from c") {
+			t.Errorf("its status is only %s", said)
+		}
+		printedCredential(t, folder, "--all", "--replace")
+		if credentialWorks(t, mesh, dead) || !credentialWorks(t, mesh, printedCredential(t, folder)) {
+			t.Error("replacing all credentials does not end the wait, or revives the old one")
+		}
+	})
+}

@@ -3,12 +3,15 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -35,7 +38,13 @@ Exit status: 0 all is well, 1 something needs attention, 2 an error.`,
 		if len(answer.GetAuthorities()) == 0 {
 			return errors.New("this host has no dispatcher, so gateways do not report to it")
 		}
-		return showShedding(out, answer)
+		if err := showShedding(out, answer); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(answer.GetAuthorities(), func(v *qmeshv1.SheddingView) bool { return len(v.GetReminders()) > 0 }) {
+			return needsAttention
+		}
+		return nil
 	}
 	return command
 }
@@ -48,14 +57,14 @@ func showShedding(out *output, answer *qmeshv1.SheddingResponse) error {
 	return out.show(answer, statusIf(concerns > 0), func(p *page) {
 		for _, v := range answer.GetAuthorities() {
 			rotation := rotationOf(v.GetRotateS())
-			if v.GetLapsed() || v.GetStalled() {
+			if v.GetLapsed() || v.GetStalled() || v.GetHalted() {
 				rotation = ""
 			}
 			p.line("%s: %s%s", v.GetAuthority(), totalsOf(v), rotation)
 			for _, f := range v.GetFeeders() {
 				p.row("", f.GetNumber(), f.GetName(), f.GetGroup(), loadOf(f), stateOf(f))
 			}
-			for _, concern := range v.GetConcerns() {
+			for _, concern := range slices.Concat(v.GetConcerns(), v.GetReminders()) {
 				p.line("ATTENTION: %s", concern)
 			}
 		}
@@ -104,6 +113,30 @@ func stateOf(f *qmeshv1.FeederView) string {
 		text += ": " + f.GetWhy()
 	}
 	return text
+}
+
+func newAcknowledgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "acknowledge AUTHORITY FEEDER... --as DISPATCHER",
+		Short: "Take feeders that have failed to open off this host's lists",
+		Long: `Take feeders that have failed to open under an earlier order off this host's lists. Each dispatcher's host has its own.
+It switches nothing, and orders go on trying those feeders in their turn.`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	host, as := targetFlags(command), command.Flags().String("as", "", "the dispatcher's agent")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		conn, credential, err := host.agent(command.Context(), *as)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		request := &qmeshv1.AcknowledgeRequest{Authority: args[0], Feeders: args[1:]}
+		if _, err = client.Service(conn, credential, dispatchService).Acknowledge(command.Context(), connect.NewRequest(request)); err != nil {
+			return inPlainWords(err)
+		}
+		return nil
+	}
+	return command
 }
 
 func newOutagesCommand() *cobra.Command {

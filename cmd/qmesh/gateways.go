@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -40,10 +41,8 @@ The folder's gateway.toml holds what all gateways share, such as their questions
 		if err := checkOwnFiles(*folder, chain.Latest(), gateways); err != nil {
 			return err
 		}
-		for _, agent := range gateways {
-			if err := writeGatewayFile(*folder, chain.Latest(), agent); err != nil {
-				return fmt.Errorf("gateway %q: %w", chain.Latest().Agents[agent].Name, err)
-			}
+		if err := writeGatewayFiles(*folder, chain.Latest(), gateways, command.ErrOrStderr()); err != nil {
+			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "wrote %d files in %s, from manifest %d\n", len(gateways), folder.Path("gateways"), chain.Latest().Number)
 		return err
@@ -76,18 +75,33 @@ func checkOwnFiles(office config.Folder, m *manifest.Manifest, gateways []manife
 	return err
 }
 
-func writeGatewayFile(office config.Folder, m *manifest.Manifest, agent manifest.AgentID) error {
-	name, host := setup.FileName(m.Agents[agent].Name), setup.FileName(m.Hosts[m.Agents[agent].Host].Name)
-	own := make([]step.Keys, 2)
-	for i, file := range []string{"gateway.toml", ownFile(m.Agents[agent].Name)} {
-		if err := settings.Read(office.Path(file), &own[i]); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+func writeGatewayFiles(office config.Folder, m *manifest.Manifest, gateways []manifest.AgentID, warnings io.Writer) error {
+	own := map[manifest.AgentID][]step.Keys{}
+	for _, agent := range gateways {
+		own[agent] = make([]step.Keys, 2)
+		for i, file := range []string{"gateway.toml", ownFile(m.Agents[agent].Name)} {
+			if err := settings.Read(office.Path(file), &own[agent][i]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("gateway %q: %w", m.Agents[agent].Name, err)
+			}
 		}
 	}
-	text, err := feeders.GatewayFile(&m.Body, m.NetworkID().String(), agent, own...)
-	if err != nil {
-		return err
+	feeders.RelyOnVoters(&m.Body, own)
+	var gaps feeders.Unguarded
+	for _, agent := range gateways {
+		text, err := feeders.GatewayFile(&m.Body, m.NetworkID().String(), agent, own[agent]...)
+		if err == nil {
+			err = errors.Join(gaps.Add(text), writeGatewayFile(office, m, agent, text))
+		}
+		if err != nil {
+			return fmt.Errorf("gateway %q: %w", m.Agents[agent].Name, err)
+		}
 	}
+	_, err := io.WriteString(warnings, gaps.Warnings())
+	return err
+}
+
+func writeGatewayFile(office config.Folder, m *manifest.Manifest, agent manifest.AgentID, text []byte) error {
+	name, host := setup.FileName(m.Agents[agent].Name), setup.FileName(m.Hosts[m.Agents[agent].Host].Name)
 	dir := office.Path(filepath.Join("gateways", host))
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -84,7 +85,7 @@ func (v *logView) replay(chain *manifest.Chain, host core.HostID, read func(bloc
 	m := chain.Latest()
 	report := &qmeshv1.LogReport{
 		Host: m.Hosts[host].Name, Bytes: replay.Bytes, Incarnations: replay.Incarnations, Blocks: replay.Blocks, Frames: replay.Frames,
-		Packets: replay.Packets, Missing: replay.Missing, Torn: replay.Torn, Damaged: replay.Damaged, Damage: replay.Notes, Unchecked: replay.Unchecked,
+		Packets: replay.Packets, Missing: replay.Missing, Torn: replay.Torn, Damaged: replay.Damaged, Damage: replay.Notes, Unchecked: replay.Unchecked, Thinned: replay.Thinned,
 	}
 	for _, kept := range replay.Latest {
 		report.Latest = append(report.Latest, describeBlock(m, kept))
@@ -123,6 +124,9 @@ func describeBlock(m *manifest.Manifest, kept hostlog.Block) *qmeshv1.LogBlock {
 	}
 	for _, out := range kept.Sent {
 		frame := &qmeshv1.LogFrame{Neighbour: name(out.To), Sent: true}
+		if out.To == header.Host { // These came, and their connection ended before anyone signed for them.
+			frame = &qmeshv1.LogFrame{}
+		}
 		for _, packet := range out.Packets() {
 			add(frame, packet.Entry)
 		}
@@ -144,6 +148,9 @@ func (v *logView) print(r *qmeshv1.LogReport) error {
 			r.GetHost(), r.GetBlocks(), r.GetIncarnations(), r.GetBytes(), r.GetFrames(), r.GetPackets())
 		if r.GetMissing()+r.GetTorn() > 0 {
 			p.line("%d blocks are missing and %d segments are cut short, as a crash or a full disk leaves them.", r.GetMissing(), r.GetTorn())
+		}
+		if r.GetThinned() > 0 {
+			p.line("%d blocks lack the packets of a neighbour that flooded, and those that had no others are among the missing.", r.GetThinned())
 		}
 		if r.GetDamaged() > 0 {
 			p.line("Damaged in %d places, which is no offence:", r.GetDamaged())
@@ -169,9 +176,14 @@ func (v *logView) print(r *qmeshv1.LogReport) error {
 
 func (v *logView) writeBlock(p *page, b *qmeshv1.LogBlock) {
 	line := fmt.Sprintf("%s  block %d  %.12s", b.GetTime(), b.GetHeight(), b.GetHead())
-	direction := map[bool]string{false: "from", true: "to"}
+	way := func(frame *qmeshv1.LogFrame) string {
+		if frame.GetSent() {
+			return "to " + frame.GetNeighbour()
+		}
+		return "from " + cmp.Or(frame.GetNeighbour(), "a link that ended")
+	}
 	for _, frame := range b.GetFrames() {
-		line += fmt.Sprintf("  %s %s: %d", direction[frame.GetSent()], frame.GetNeighbour(), len(frame.GetPackets()))
+		line += fmt.Sprintf("  %s: %d", way(frame), len(frame.GetPackets()))
 	}
 	p.row(line)
 	if !v.packets {
@@ -179,7 +191,7 @@ func (v *logView) writeBlock(p *page, b *qmeshv1.LogBlock) {
 	}
 	for _, frame := range b.GetFrames() {
 		for _, packet := range frame.GetPackets() {
-			p.row("", direction[frame.GetSent()]+" "+frame.GetNeighbour(), packet.GetClass(), packet.GetOrigin()+" > "+packet.GetDestination(), packet.GetHash())
+			p.row("", way(frame), packet.GetClass(), packet.GetOrigin()+" > "+packet.GetDestination(), packet.GetHash())
 		}
 	}
 }

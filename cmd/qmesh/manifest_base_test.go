@@ -24,7 +24,7 @@ func TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse(t *testing.T)
 			return status != 0
 		}
 		const revoke = "manifest draft %s --dir office --revoke d %s %s"
-		tooltest.Must(typed(revoke, "unasked", "", ""))
+		wantAnswer(t, false, "assumes a sound mesh", revoke, "unasked", "", "")
 		wantFailure(t, refusalOf(revoke, "third", "--proofs-from", mesh.Folder("a")), "--offline")
 		mesh.Start("a")
 		hosttest.Eventually(t, "its socket", serves)
@@ -35,7 +35,7 @@ func TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse(t *testing.T)
 		tooltest.Must(0, mesh.Folder("a").SaveChain(tooltest.Must(officeChain("office"))))
 		mesh.Start("a")
 		hosttest.Eventually(t, "its socket", serves)
-		tooltest.Must(typed(revoke, "third", "--proofs-from", mesh.Folder("a")))
+		wantAnswer(t, false, "IS NOT KNOWN.*hears no neighbour", revoke, "third", "--proofs-from", mesh.Folder("a"))
 
 		tooltest.Must(0, os.WriteFile("office/inventory.csv", []byte("agent,host,authority,role\na1,a,main,both\nb1,b,main,both\nc1,c,main,both\n"), 0o600))
 		for _, line := range []string{"draft fewer", "sign fewer --key op.key", "install fewer"} {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -42,9 +43,14 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.IntVar(&wanted.Threshold, "threshold", 0, "how many operators must sign: over half of them")
 	flags.StringArrayVar(&wanted.Archivers, "archiver", nil, "a host that keeps all outcomes; give all of them, two or more, to set or change the list")
 	flags.DurationVar(&wanted.ArchiveKeep, "archive-keep", 0, "how long voters keep a round that the archivers hold (at first, 24h); it stays until it is changed")
-	fetchProofs, room := proofsFlags(command, folder), roomFlag(command)
-	wanted.Caps, wanted.Switch = capsFlags(command), switchFlags(command)
+	host, fetchProofs := proofsFlags(command, folder)
+	room := roomFlag(command)
+	wanted.Caps = capsFlags(command)
+	switchFlags(command, &wanted)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
+	stopVoting := flags.Bool("even-if-voting-stops", false, "revoke, although an authority that decides now would then not")
+	flags.StringArrayVar(&wanted.Avoid, "avoid", nil, "a host that routes go round wherever there is another way; it keeps its vote, and stays avoided until --unavoid or --readmit")
+	flags.StringArrayVar(&wanted.Unavoid, "unavoid", nil, "a host that routes may cross again")
 	flags.StringArrayVar(&wanted.Readmit, "readmit", nil, "a host that has been cleaned, and whose new key ends its quarantine or revocation")
 	flags.IntVar(&wanted.Settings.Witnesses, "witnesses", 0, "how many hosts audit each host (at first, 5)")
 	flags.IntVar(&wanted.Settings.AuditOneIn, "audit-one-in", 0, "witnesses replay one block in this many, from 1 to 100 (at first, 100)")
@@ -101,10 +107,23 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		if err := cmp.Or(enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), wanted.Remark), unfetched); err != nil {
 			return err
 		}
+		var outlook bytes.Buffer
+		if chain != nil {
+			stopped := draftOutlook(command.Context(), &outlook, host, chain, &draft.Body)
+			if len(stopped) > 0 && len(wanted.Revoke) > 0 && !*stopVoting {
+				_, _ = outlook.WriteTo(command.OutOrStdout())
+				return fmt.Errorf("this revocation would stop the voting of %s, so no draft is written: add links or voters first, "+
+					"or use --avoid meanwhile; if it must be, add --even-if-voting-stops", someNames(stopped))
+			}
+		}
 		if err := disk.WriteNew(args[0], draft.Encode(), 0o644); err != nil {
 			return err
 		}
-		return printReview(command.OutOrStdout(), chain, draft, *all)
+		if err := printReview(command.OutOrStdout(), chain, draft, *all); err != nil {
+			return err
+		}
+		_, err = outlook.WriteTo(command.OutOrStdout())
+		return err
 	}
 	return command
 }

@@ -20,18 +20,18 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// proofsFlags returns the function that brings the office a running host's proofs against those whose keys a draft rotates.
+// proofsFlags returns the host that a draft may ask, and the function that brings the office a running host's proofs against those whose keys a draft rotates.
 // A signed rotation of a convicted key could free the culprit, even if no honest host would publish it. It also checks what a revocation would follow.
-func proofsFlags(command *cobra.Command, office *config.Folder) func(*manifest.Chain, *manifest.Body) error {
-	source := command.Flags().String("proofs-from", "", "for a rotation or a revocation: the `folder` of a running host, which gives its proofs and says what has been published")
+func proofsFlags(command *cobra.Command, office *config.Folder) (*target, func(*manifest.Chain, *manifest.Body) error) {
+	source := command.Flags().String("proofs-from", "", "the `folder` of a running host, which gives its proofs, and says what has been published and what is down or quarantined")
 	host := apiFlags(command, (*config.Folder)(source), "--proofs-from")
 	offline := command.Flags().Bool("offline", false, "ask no host. For a rotation, the hosts' proofs must have been brought to the office's folder \"proofs\"")
-	return func(chain *manifest.Chain, draft *manifest.Body) error {
+	return host, func(chain *manifest.Chain, draft *manifest.Body) error {
 		if chain == nil {
 			return nil
 		}
 		rotated := enrol.Rotated(chain, draft)
-		if *source == "" && host.api == "" {
+		if !host.named() {
 			if *offline || len(rotated) == 0 {
 				return nil
 			}

@@ -10,20 +10,18 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 )
 
-// switchFlags returns a function that gives a draft the switch of releases that the flags ask for, if any.
-func switchFlags(command *cobra.Command) func(*manifest.Switch) error {
+// switchFlags has a draft get the switch of releases that the flags ask for, if any.
+func switchFlags(command *cobra.Command, wanted *enrol.Wanted) {
 	flags := command.Flags()
 	from := flags.String("switch-from", "", "the .release `file` of the release that hosts run now")
 	to := flags.String("switch-to", "", "the .release `file` of the staged one that they are to run; the same file calls a switch off")
 	at := flags.String("switch-at", "", "the `time` at which all hosts switch, such as 2030-05-01T02:00:00+02:00, or \"now\"")
-	final := flags.Bool("final", false, "hosts stay on the last switch's release, which may then store what the one before cannot read")
+	flags.BoolVar(&wanted.Final, "final", false, "hosts, gateways and verifiers all run the new release and stay on it, so it may use formats that the one before cannot read")
 	command.MarkFlagsRequiredTogether("switch-from", "switch-to", "switch-at")
 	command.MarkFlagsMutuallyExclusive("switch-to", "final")
-	return func(s *manifest.Switch) (err error) {
+	wanted.Switch = func(s *manifest.Switch) (err error) {
 		when := time.Now()
 		switch {
-		case *final:
-			return enrol.MakeFinal(s, when)
 		case !flags.Changed("switch-to"):
 			return nil
 		case *at != "now":

@@ -48,7 +48,7 @@ func openOffice(t *testing.T, voters ...string) string {
 }
 
 func foundNetwork(t *testing.T) {
-	if printed := tooltest.Must(typed("%s", openOffice(t, "a", "b", "c", "d"))); !strings.Contains(printed, "choose five") {
+	if printed := tooltest.Must(typed("%s", openOffice(t, "a", "b", "c", "d"))); !strings.Contains(printed, `"main" (add a host with a voter)`) {
 		t.Errorf("four voters get no advice:\n%s", printed)
 	}
 	tooltest.Must(typed("manifest sign first --dir office --key op.key"))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,35 +16,43 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
-	"github.com/quarantine-mesh/qmesh/internal/operator/survey"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+	"github.com/quarantine-mesh/qmesh/internal/survey"
 )
 
-// namesShown keeps a survey of 800 hosts on one screen; --json has everything.
+// namesShown keeps a survey of 800 hosts on one screen; --all and --json have everything.
 const namesShown = 10
 
 // plan is all that `qmesh plan` finds. Without an authority there is no load to size for.
 type plan struct {
 	survey.Report
 	Sizing *sizing.Report `json:"sizing,omitempty"`
+	// Now is nil if no host was asked. The outage then assumes a sound mesh.
+	Now          *liveMesh `json:"now,omitempty"`
+	AssumesSound bool      `json:"assumes_sound_mesh"`
 }
 
 func newPlanCommand() *cobra.Command {
 	var stop []string
 	var links int
-	var asJSON bool
+	var asJSON, all bool
 	command := &cobra.Command{
 		Use:   "plan TOPOLOGY [INVENTORY]",
 		Short: "Find a network's weak points, size its links and hosts, and say what breaks if some hosts stop",
 		Long: `Report cut vertices, the fewest hosts whose loss stops each authority, the links most worth
-adding, and what links and hosts need to carry a period in which an attack forces every reply to be flooded.
+adding, what each link carries, and what links and hosts need for a period in which an attack forces every reply to be flooded.
 It exits with 1 if a link or host cannot carry that, or cannot carry --messages even in a calm period, or if an
-authority would be down after --stop. Hosts that the manifests beside TOPOLOGY have revoked are left out.`,
+authority would be down after --stop. Hosts that the manifests beside TOPOLOGY have revoked are left out.
+
+With --dir or --api, the answer to --stop is for the mesh as that host sees it now: its manifest, less what is down
+or quarantined. A host that cannot know that is refused. With neither, it assumes a sound mesh.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	command.Flags().StringSliceVar(&stop, "stop", nil, "hosts to suppose stopped, with commas between")
 	command.Flags().IntVar(&links, "links", 5, "how many new links to suggest")
 	command.Flags().BoolVar(&asJSON, "json", false, "print the whole report as JSON")
+	command.Flags().BoolVar(&all, "all", false, "list every authority and every link's load, and not only the weakest and fullest")
+	host := apiFlags(command, (*config.Folder)(command.Flags().StringP("dir", "d", "", "the `folder` of a running host, which says what is down or quarantined")), "--dir")
 	readGiven := sizingFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		mesh, agents, err := readNetwork(command.ErrOrStderr(), args[0], strings.Join(args[1:], ""))
@@ -63,11 +72,17 @@ authority would be down after --stop. Hosts that the manifests beside TOPOLOGY h
 				return fmt.Errorf("--stop: %s has no host %q", args[0], name)
 			}
 		}
-		standing, err := withoutRevoked(&body, mesh, config.Folder(filepath.Dir(args[0])), remarker(command))
+		office, err := chainIfAny(config.Folder(filepath.Dir(args[0])))
 		if err != nil {
 			return err
 		}
-		p := plan{Report: survey.New(standing, hostsNamed(standing, mesh, stop), links)}
+		standing := withoutRevoked(&body, mesh, office, remarker(command))
+		p := plan{Report: survey.New(standing, hostsNamed(standing, mesh, stop), links), AssumesSound: !host.named()}
+		if host.named() {
+			if err := p.goLive(command.Context(), host, office, mesh, stop); err != nil {
+				return err
+			}
+		}
 		if len(body.Authorities) > 0 {
 			p.Sizing = sizeStanding(standing, body.Hosts, given, remarker(command))
 		} else if given.Rate != 0 || given.Messages != 0 || len(given.Machines) > 0 {
@@ -76,7 +91,7 @@ authority would be down after --stop. Hosts that the manifests beside TOPOLOGY h
 		if asJSON {
 			err = json.NewEncoder(command.OutOrStdout()).Encode(p)
 		} else {
-			err = p.print(command.OutOrStdout())
+			err = p.print(command.OutOrStdout(), all)
 		}
 		if err == nil && p.fails() {
 			return exitCode(1)
@@ -84,6 +99,24 @@ authority would be down after --stop. Hosts that the manifests beside TOPOLOGY h
 		return err
 	}
 	return command
+}
+
+// goLive replaces the outage by that of the mesh as a host sees it.
+func (p *plan) goLive(ctx context.Context, host *target, office *manifest.Chain, mesh *topology.Topology, stop []string) error {
+	running, err := askManifest(ctx, host)
+	if err != nil {
+		return err
+	}
+	for _, name := range stop {
+		if len(hostsNamed(running, mesh, []string{name})) == 0 {
+			return fmt.Errorf("--stop: the running mesh, under manifest %d, has no host %q", running.Number, name)
+		}
+	}
+	if p.Now, err = askCondition(ctx, host, office); err != nil {
+		return err
+	}
+	p.Outage = new(survey.WhatIf(running, p.Now.Condition, hostsNamed(running, mesh, stop)))
+	return nil
 }
 
 // sizeStanding sizes the largest part of what is left of the listed hosts, to which the given links refer. It returns nil if no authority is left there.
@@ -114,10 +147,9 @@ func sizeStanding(standing *manifest.Body, listed []manifest.Host, given sizing.
 }
 
 // withoutRevoked leaves out the hosts that the office has revoked or retired. They may stay in its files, and no draft takes them back unasked.
-func withoutRevoked(body *manifest.Body, mesh *topology.Topology, office config.Folder, remark func(string)) (*manifest.Body, error) {
-	chain, err := chainIfAny(office)
+func withoutRevoked(body *manifest.Body, mesh *topology.Topology, chain *manifest.Chain, remark func(string)) *manifest.Body {
 	if chain == nil {
-		return body, err
+		return body
 	}
 	var names []string
 	for _, host := range chain.Latest().Hosts {
@@ -127,7 +159,7 @@ func withoutRevoked(body *manifest.Body, mesh *topology.Topology, office config.
 	}
 	gone := hostsNamed(body, mesh, names)
 	if len(gone) == 0 {
-		return body, nil
+		return body
 	}
 	for _, host := range gone {
 		remark(fmt.Sprintf("host %s is left out: manifest %d has it revoked or retired", body.Hosts[host].Name, chain.Latest().Number))
@@ -136,7 +168,7 @@ func withoutRevoked(body *manifest.Body, mesh *topology.Topology, office config.
 	for _, name := range lost {
 		remark(fmt.Sprintf("authority %s is left out: it has no host or no voter left", name))
 	}
-	return standing, nil
+	return standing
 }
 
 // hostsNamed returns those of a body's hosts that the topology knows by one of the names.
@@ -152,10 +184,10 @@ func hostsNamed(body *manifest.Body, mesh *topology.Topology, names []string) (h
 
 func (p plan) fails() bool {
 	down := p.Outage != nil && slices.ContainsFunc(p.Outage.Authorities, func(o survey.Outlook) bool { return o.Opener == "" })
-	return down || (p.Sizing != nil && len(p.Sizing.Problems) > 0)
+	return down || (p.Now != nil && len(p.Now.Halted) > 0) || (p.Sizing != nil && len(p.Sizing.Problems) > 0)
 }
 
-func (p plan) print(out io.Writer) error {
+func (p plan) print(out io.Writer, all bool) error {
 	r, w := p.Report, tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%d hosts, %d links, %d agents, %d cut vertices\n", r.Hosts, r.Links, r.Agents, len(r.CutVertices))
 	if len(r.CutVertices) > 0 {
@@ -164,18 +196,7 @@ func (p plan) print(out io.Writer) error {
 			fmt.Fprintf(w, "%s\t%d\n", cut.Host, cut.CutsOff)
 		}
 	}
-	if len(r.Authorities) > 0 {
-		fmt.Fprintln(w, "\nAUTHORITY\tAGENTS\tHOSTS\tTOLERATES\tSTANDBYS\tSTOPPED BY THE LOSS OF")
-		for _, a := range r.Authorities {
-			tolerates, stoppedBy := fmt.Sprint(a.Tolerates), strings.Join(a.StoppedBy, " and ")
-			if len(a.SinglePoints) > 1 {
-				stoppedBy = "any one of " + someNames(a.SinglePoints)
-			} else if len(a.StoppedBy) > a.Tolerates+1 {
-				tolerates = fmt.Sprintf("%d, perhaps %d", a.Tolerates, len(a.StoppedBy)-1)
-			}
-			fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%s\n", a.Name, a.Agents, a.Hosts, tolerates, a.Standbys, stoppedBy)
-		}
-	}
+	printAuthorities(w, r.Authorities, all)
 	if len(r.NewLinks) > 0 {
 		fmt.Fprintln(w, "\nLINK WORTH ADDING\tHOPS APART NOW\tFEWER HOSTS CUT OFF, SUMMED OVER ALL SINGLE LOSSES")
 		for _, link := range r.NewLinks {
@@ -183,19 +204,50 @@ func (p plan) print(out io.Writer) error {
 		}
 	}
 	if p.Sizing != nil {
-		printSizing(w, p.Sizing)
+		printSizing(w, p.Sizing, all)
+	}
+	if p.Now != nil {
+		p.Now.print(w)
 	}
 	if o := r.Outage; o != nil {
-		fmt.Fprintf(w, "\nIf these stop: %s\nCut off: %s\n", someNames(o.Stopped), someNames(o.CutOff))
-		for _, a := range o.Authorities {
-			if a.Opener == "" {
-				fmt.Fprintf(w, "%s\tDOWN: its hosts reach at most %d voting hosts with %d agents, too few for a quorum or for the winning share\n", a.Name, a.Hosts, a.Agents)
-			} else {
-				fmt.Fprintf(w, "%s\tdecides from host %s, with %d hosts to spare\n", a.Name, a.Opener, a.Spare)
-			}
-		}
+		fmt.Fprintf(w, "\nIf these stop: %s\n", someNames(o.Stopped))
+		printOutage(w, o)
+	}
+	if p.AssumesSound {
+		fmt.Fprintf(w, "\n"+assumesSound, "--dir")
 	}
 	return w.Flush()
+}
+
+// printAuthorities keeps to the weakest of a large network's.
+func printAuthorities(w io.Writer, authorities []survey.Authority, all bool) {
+	if len(authorities) == 0 {
+		return
+	}
+	shown := authorities
+	if !all && len(authorities) > 2*namesShown {
+		shown = slices.SortedStableFunc(slices.Values(authorities), func(x, y survey.Authority) int { return x.Tolerates - y.Tolerates })[:namesShown]
+	}
+	fmt.Fprintln(w, "\nAUTHORITY\tAGENTS\tHOSTS\tTOLERATES\tSTANDBYS\tSTOPPED BY THE LOSS OF")
+	for _, a := range shown {
+		tolerates, stoppedBy := fmt.Sprint(a.Tolerates), strings.Join(a.StoppedBy, " and ")
+		if len(a.SinglePoints) > 1 {
+			stoppedBy = "any one of " + someNames(a.SinglePoints)
+		} else if len(a.StoppedBy) > a.Tolerates+1 {
+			tolerates = fmt.Sprintf("%d, perhaps %d", a.Tolerates, len(a.StoppedBy)-1)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%s\n", a.Name, a.Agents, a.Hosts, tolerates, a.Standbys, stoppedBy)
+	}
+	if left := len(authorities) - len(shown); left > 0 {
+		fmt.Fprintf(w, "and %d more that tolerate as much or more, which --all lists\n", left)
+	}
+	var short []string
+	for _, a := range authorities {
+		if a.Advice != "" {
+			short = append(short, fmt.Sprintf("authority %s: %s", a.Name, a.Advice))
+		}
+	}
+	printSome(w, "These are "+survey.OneVoterShort, short)
 }
 
 func someNames(names []string) string {

@@ -10,15 +10,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
-
-const month = 30 * 24 * time.Hour
 
 // roomFlag returns the room that --disk will have given.
 func roomFlag(command *cobra.Command) sizing.Room {
@@ -82,7 +79,27 @@ func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given,
 	}
 }
 
-func printSizing(w io.Writer, r *sizing.Report) {
+// printLoads lists the fullest links, or all.
+func printLoads(w io.Writer, links []sizing.Link, all bool) {
+	fmt.Fprintln(w, "\nLINK\tHAS\tCARRIES IDLE\tCALM\tATTACKED\tNEEDS\tGB A CALM MONTH")
+	for at, l := range links {
+		if at == namesShown && !all {
+			fmt.Fprintf(w, "and %d more, which --all lists\n", len(links)-at)
+			break
+		}
+		has := sizing.Rate(l.Rate)
+		if l.Rate == 0 {
+			has = "?"
+		} else if l.Backup {
+			has += ", a backup"
+		}
+		fmt.Fprintf(w, "%s - %s\t%s\t%s\t%s\t%s\t%s\t%.1f\n", l.A, l.B, has,
+			sizing.Rate(l.Idle), sizing.Rate(l.Calm), sizing.Rate(l.Attacked), sizing.Rate(l.Needs), l.CalmAMonth/1e9)
+	}
+}
+
+func printSizing(w io.Writer, r *sizing.Report, all bool) {
+	printLoads(w, r.Links, all)
 	links := slices.SortedFunc(slices.Values(r.Links), func(x, y sizing.Link) int { return cmp.Compare(x.NeedsWithMessages, y.NeedsWithMessages) })
 	hosts := slices.SortedFunc(slices.Values(r.Hosts), func(x, y sizing.Host) int { return cmp.Compare(x.NeedsWithMessages, y.NeedsWithMessages) })
 	fmt.Fprintln(w, "\nTHE LEAST FOR\tA PERIOD OF FLOODS\tWITH THE MESSAGES\tDISK WRITES A YEAR")
@@ -105,18 +122,18 @@ func printSizing(w io.Writer, r *sizing.Report) {
 			host(fmt.Sprintf("the busiest, %s, with %d links", busiest.Name, busiest.Links), busiest)
 		}
 	}
-	var all sizing.Host
+	var sum sizing.Host
 	for _, h := range hosts {
-		all.Needs, all.NeedsWithMessages, all.WritesAYear = all.Needs+h.Needs, all.NeedsWithMessages+h.NeedsWithMessages, all.WritesAYear+h.WritesAYear
+		sum.Needs, sum.NeedsWithMessages, sum.WritesAYear = sum.Needs+h.Needs, sum.NeedsWithMessages+h.NeedsWithMessages, sum.WritesAYear+h.WritesAYear
 	}
-	host("all hosts together", all)
+	host("all hosts together", sum)
 	a := r.Authorities[0]
 	fmt.Fprintf(w, "\nAuthority %s has least time. Of its %d ms, paths take %d, disks %d and agents %d, which leaves links and cores %d.\n",
 		a.Name, a.Deadline, a.Paths, a.Syncs, a.Thinking, max(0, a.Left))
 
 	idle := slices.MaxFunc(links, func(x, y sizing.Link) int { return cmp.Compare(x.Idle, y.Idle) })
-	fmt.Fprintf(w, "With no rounds and no messages, link %s - %s carries most: up to %s each way, or %.1f GB a month.\n",
-		idle.A, idle.B, sizing.Rate(idle.Idle), float64(idle.Idle)/8*month.Seconds()/1e9)
+	fmt.Fprintf(w, "With no rounds and no messages, link %s - %s carries most: up to %s each way, or %.1f GB a month in both.\n",
+		idle.A, idle.B, sizing.Rate(idle.Idle), idle.IdleAMonth/1e9)
 	slowest := slices.MaxFunc(hosts, func(x, y sizing.Host) int {
 		return cmp.Or(cmp.Compare(x.CopySeconds, y.CopySeconds), cmp.Compare(x.HistoryADay, y.HistoryADay))
 	})
@@ -130,7 +147,7 @@ func printSizing(w io.Writer, r *sizing.Report) {
 	fmt.Fprintf(w, "History takes %.1f GB more of the median host's disk each year, and %.1f GB of %s's.\n", hosts[len(hosts)/2].GrowsAYear/1e9, fullest.GrowsAYear/1e9, fullest.Name)
 
 	printSome(w, "CANNOT CARRY THE LOAD, so rounds could be lost under attack, or messages at any time:", r.Problems)
-	printSome(w, "Messages would be slowed during floods:", r.Warnings)
+	printSome(w, "Would be slowed during floods:", r.Warnings)
 	unknownLinks := len(slices.DeleteFunc(links, func(l sizing.Link) bool { return l.Rate != 0 }))
 	unknownHosts := len(slices.DeleteFunc(hosts, func(h sizing.Host) bool { return h.Has != 0 }))
 	fmt.Fprintln(w)

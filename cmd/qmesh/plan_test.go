@@ -23,7 +23,7 @@ func TestPlanRefusesMessagesThatCannotFitWhenCalmAndNamesTheBusiestLink(t *testi
 		messages, says string
 		refused        bool
 	}{
-		{"200", `the busiest, c - spur +13 kbit/s +20.1 Mbit/s`, true},
+		{"200", `the busiest, c - spur +20 kbit/s +20.1 Mbit/s`, true},
 		{"30", `link c - spur has 2.0 Mbit/s, and the messages alone need 3.0 Mbit/s`, true},
 		{"10", `4 links and 0 hosts were checked, and can carry`, false},
 	} {

@@ -30,7 +30,7 @@ winning share of all agents asked for or exceeded.
 
 If the authority has a feeder table, or with --answers, it then waits for the gateways, and names
 the breakers that are held, do not stand as ordered, or have not answered. It is the agent's
-receiver meanwhile.
+receiver meanwhile, unless the host is that for a dispatcher.
 
 Exit status: 0 an option won and the tally is in force, 1 the tally is undecided, inconclusive or
 not in force (an id that was saved long ago gives its old tally), a gateway has not answered, or a
@@ -48,7 +48,7 @@ breaker does not stand as ordered, 2 no tally was seen.`,
 	command.MarkFlagsMutuallyExclusive("amounts", "options")
 	flags.DurationVar(&validFor, "valid-for", 0, "how long after the deadline the result holds (default: as long again as a round may take)")
 	flags.DurationVar(&timeout, "timeout", 30*time.Second, "how long to keep trying")
-	flags.DurationVar(&answersWithin, "answers", 5*time.Second, "how long to wait for the gateways' answers; with no feeder table, give it to wait for every voter's")
+	flags.DurationVar(&answersWithin, "answers", 5*time.Second, "how long to wait for the gateways' answers; give it to wait for every voter's")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if validFor < 0 || validFor.Milliseconds() > math.MaxUint32 {
 			return fmt.Errorf("--valid-for must be from 0 to the manifest's cap, not %v", validFor)
@@ -73,7 +73,7 @@ breaker does not stand as ordered, 2 no tally was seen.`,
 				return inPlainWords(err)
 			}
 		}
-		newest := readManifestAhead(ctx, conn.Agent(credential))
+		newest := readManifestAhead(ctx, conn.Agent(credential), host.newest)
 		result, err := conn.Agent(credential).Decide(ctx, &client.Proposal{
 			Authority: args[0], Id: id, Body: []byte(body), Options: options, ValidForMs: uint32(validFor.Milliseconds()),
 			Ordered: ordered, Urgent: urgent,
@@ -91,7 +91,7 @@ breaker does not stand as ordered, 2 no tally was seen.`,
 		}
 		var heard answers
 		if result.GetWinner() != "" && answersWithin > 0 {
-			heard = awaitAnswers(command.Context(), conn.Agent(credential), newest, result, answersWithin, flags.Changed("answers"))
+			heard = awaitAnswers(command.Context(), conn.Agent(credential), client.Service(conn, credential, dispatchService), newest, result, answersWithin, flags.Changed("answers"))
 		}
 		if out.json {
 			var aside page

@@ -10,21 +10,26 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// reattachAfter is the pause after another program has taken the agent's messages over, as a dispatcher's host does.
+// reattachAfter is the pause after the reports have stopped coming, as when another program has taken the agent's messages over.
 const reattachAfter = 50 * time.Millisecond
 
 // answers is what the gateways have said of an operator's order. A breaker whose gateway lacks the order has no hold, so gateways may restore it.
 type answers struct {
 	// awaited holds the breakers of each gateway that has not answered, or its own name if no table gives them.
 	awaited map[string][]string
-	// answered names the others, and effects holds the newest word on each of their breakers.
+	// voters holds the other voters that have not answered. They may be no gateways.
+	voters map[string]bool
+	// answered names those that have, and effects holds the newest word on each of their breakers.
 	answered map[string]bool
 	effects  map[string]effect
 	// closes is set if the motion is to close one breaker by name.
@@ -46,20 +51,17 @@ type effect struct {
 	levelOf string
 }
 
-// awaitAnswers confirms no message, so the agent's usual receiver still gets them all.
-func awaitAnswers(ctx context.Context, agent *client.Agent, newest manifestSource, order *client.Result, within time.Duration, asked bool) answers {
+func awaitAnswers(ctx context.Context, agent *client.Agent, desk dispatchCalls, newest manifestSource, order *client.Result, within time.Duration, asked bool) answers {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	a := answers{owed: asked, awaited: map[string][]string{}, answered: map[string]bool{}, effects: map[string]effect{}}
+	a := answers{owed: asked, awaited: map[string][]string{}, voters: map[string]bool{}, answered: map[string]bool{}, effects: map[string]effect{}}
 	var body *manifest.Body
 	if body, a.err = newest(ctx); a.err == nil {
 		a.expect(body, order, asked)
 	}
 	for a.unsettled() && a.err == nil && ctx.Err() == nil {
-		var mail *client.Mail
-		if mail, a.err = agent.Mail(client.MailOptions{Receive: true}); a.err == nil {
-			a.receive(ctx, mail, order)
-			mail.Close()
+		if connect.CodeOf(a.readAtDesk(ctx, desk, order)) == connect.CodeFailedPrecondition {
+			a.receive(ctx, agent, order)
 		}
 		if a.unsettled() && ctx.Err() == nil {
 			time.Sleep(reattachAfter)
@@ -71,9 +73,14 @@ func awaitAnswers(ctx context.Context, agent *client.Agent, newest manifestSourc
 // manifestSource gives a host's newest manifest.
 type manifestSource func(context.Context) (*manifest.Body, error)
 
-// readManifestAhead reads it while the round runs, and again only if it has changed.
-func readManifestAhead(ctx context.Context, agent *client.Agent) manifestSource {
-	early := sync.OnceValues(func() (*manifest.Body, error) { return newestManifest(ctx, agent) })
+// readManifestAhead reads it while the round runs, unless it is at hand, and again only if it has changed.
+func readManifestAhead(ctx context.Context, agent *client.Agent, atHand *manifest.Body) manifestSource {
+	early := sync.OnceValues(func() (*manifest.Body, error) {
+		if atHand != nil {
+			return atHand, nil
+		}
+		return newestManifest(ctx, agent)
+	})
 	go func() { _, _ = early() }()
 	return func(ctx context.Context) (*manifest.Body, error) {
 		who, err := agent.Describe(ctx)
@@ -110,15 +117,18 @@ func (a *answers) expect(body *manifest.Body, order *client.Result, orVoters boo
 	for _, at := range table.Feeders {
 		f, gateways := table.Feeder(at), table.Gateways(at)
 		isNamed := a.closes && slices.ContainsFunc(gateways, func(gateway string) bool { return named == gateway+"/"+f.Name })
-		if inTable = inTable || isNamed; isNamed || f.UnderFrequency { // No other question switches the rest.
+		if inTable = inTable || isNamed; isNamed || f.UnderFrequency {
 			a.awaited[gateways[0]] = append(a.awaited[gateways[0]], gateways[0]+"/"+f.Name)
 		}
 	}
+	for _, at := range table.Feeders { // A question may switch breakers that are not in the table.
+		if gateway := table.Gateways(at)[0]; !a.closes && a.awaited[gateway] == nil {
+			a.awaited[gateway] = []string{gateway}
+		}
+	}
 	for _, its := range body.Authorities {
-		if its.Name == order.GetAuthority() && orVoters && len(table.Feeders) == 0 {
-			for _, name := range body.AgentNames(its.Voters) {
-				a.awaited[name] = []string{name}
-			}
+		if its.Name == order.GetAuthority() && (!a.closes || len(table.Feeders) == 0) {
+			a.expectVoters(body.AgentNames(its.Voters), table, orVoters)
 		}
 	}
 	for _, agent := range body.Agents {
@@ -128,18 +138,55 @@ func (a *answers) expect(body *manifest.Body, order *client.Result, orVoters boo
 	}
 }
 
-func (a *answers) receive(ctx context.Context, mail *client.Mail, order *client.Result) {
+func (a *answers) expectVoters(names []string, table *step.Table, allAreGateways bool) {
+	for _, name := range names {
+		switch {
+		case a.awaited[name] != nil:
+		case allAreGateways:
+			a.awaited[name] = []string{name}
+		case len(table.Feeders) > 0:
+			a.voters[name] = true
+		}
+	}
+}
+
+// readAtDesk takes the reports from a dispatcher's host, which must stay their receiver.
+func (a *answers) readAtDesk(ctx context.Context, desk dispatchCalls, order *client.Result) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := desk.Reports(ctx, connect.NewRequest(&qmeshv1.ReportsRequest{}))
+	if err != nil {
+		return err
+	}
+	for a.unsettled() && stream.Receive() {
+		a.read(stream.Msg().GetFrom(), stream.Msg().GetReport(), order)
+	}
+	cancel()
+	return cmp.Or(stream.Err(), stream.Close())
+}
+
+// receive confirms no message, so the agent's usual receiver still gets them all.
+func (a *answers) receive(ctx context.Context, agent *client.Agent, order *client.Result) {
+	var mail *client.Mail
+	if mail, a.err = agent.Mail(client.MailOptions{Receive: true}); a.err != nil {
+		return
+	}
+	defer mail.Close()
 	for a.unsettled() {
 		messages, err := mail.Receive(ctx)
 		if err != nil {
 			return
 		}
 		for _, m := range messages {
-			isGateway := a.answered[m.From] || a.awaited[m.From] != nil
-			if r, err := report.Decode(m.Payload); err == nil && isGateway && r.Orders[order.GetAuthority()] == order.GetSlot() {
-				a.note(m.From, r, order)
-			}
+			a.read(m.From, m.Payload, order)
 		}
+	}
+}
+
+func (a *answers) read(from string, payload []byte, order *client.Result) {
+	isGateway := a.answered[from] || a.voters[from] || a.awaited[from] != nil
+	if r, err := report.Decode(payload); err == nil && isGateway && r.Orders[order.GetAuthority()] == order.GetSlot() {
+		a.note(from, r, order)
 	}
 }
 
@@ -157,6 +204,7 @@ func (a *answers) note(gateway string, r *report.Report, order *client.Result) {
 		}
 	}
 	a.owed, a.answered[gateway] = true, true
+	delete(a.voters, gateway)
 	if !slices.ContainsFunc(a.awaited[gateway], func(name string) bool { return a.effects[name].byStandby }) {
 		delete(a.awaited, gateway)
 	}
@@ -181,7 +229,7 @@ func (a *answers) breakers(is func(effect) bool) []string {
 }
 
 func (a *answers) unsettled() bool {
-	return len(a.awaited) > 0 || len(a.breakers(func(its effect) bool { return its.moving || its.byStandby })) > 0
+	return len(a.awaited)+len(a.voters) > 0 || len(a.breakers(func(its effect) bool { return its.moving || its.byStandby })) > 0
 }
 
 // unmet says what does not stand as ordered.

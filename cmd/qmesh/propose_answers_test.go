@@ -118,7 +118,8 @@ func TestManifestThatChangesDuringARoundIsReadAgain(t *testing.T) {
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
 		mesh.AwaitReady("a", "b", "c")
-		newest := readManifestAhead(t.Context(), mesh.Agent("a"))
+		newest := readManifestAhead(t.Context(), mesh.Agent("a"), nil)
+		fromFolder := readManifestAhead(t.Context(), mesh.Agent("a"), &mesh.Chain.Latest().Body)
 		before := tooltest.Must(newest(t.Context())).Number
 
 		draft := mesh.Chain.Latest().Next(time.Now(), "no change")
@@ -128,6 +129,9 @@ func TestManifestThatChangesDuringARoundIsReadAgain(t *testing.T) {
 		tooltest.Must(admin.InstallManifest(t.Context(), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()})))
 		if after := tooltest.Must(newest(t.Context())).Number; before != 1 || after != 2 {
 			t.Errorf("it read manifest %d, and then %d", before, after)
+		}
+		if after := tooltest.Must(fromFolder(t.Context())).Number; after != 2 {
+			t.Errorf("it kept to manifest %d, which it had found in the folder", after)
 		}
 	})
 }

@@ -95,6 +95,8 @@ func orderFlags(command *cobra.Command) *ordering {
 
 func (o *ordering) withStages() *ordering {
 	flags := o.command.Flags()
+	flags.StringArrayVar(&o.request.Except, "except", nil, "spare this `feeder`, in later orders too; give it once for each")
+	flags.StringArrayVar(&o.request.Include, "include", nil, "spare this `feeder` no more")
 	flags.Float64Var(&o.request.StageMw, "stage", 0, "how many MW come back at a time (default 10)")
 	flags.DurationVar(&o.stage, "stage-every", 0, "the pause between two stages (default 30s)")
 	return o
@@ -135,6 +137,9 @@ func (o *ordering) give(authority string, mw *float64) error {
 			return o.awaitResult(desk, answer.Msg)
 		case o.request.Give != nil:
 			o.tell("The plan has changed meanwhile, and nothing was ordered.\n")
+			if len(o.request.GetExcept())+len(o.request.GetInclude()) > 0 {
+				o.tell("What it spares may have been saved already.\n")
+			}
 		}
 		if err := o.show(answer.Msg, 0, func(p *page) { o.writePlan(p, answer.Msg) }); err != nil || o.planOnly {
 			return err
@@ -169,9 +174,9 @@ func (o *ordering) confirmed() bool {
 func (o *ordering) writePlan(p *page, plan *qmeshv1.OrderResponse) {
 	const named = 8
 	p.line("%s: order %v MW off%s. About %v MW should be off then.", o.request.GetAuthority(), plan.GetOrderedMw(), rotationOf(plan.GetRotateS()), plan.GetExpectedMw())
-	for i, feeders := range [][]*qmeshv1.FeederView{plan.GetOpen(), plan.GetKeep(), plan.GetRestore()} {
+	for i, feeders := range [][]*qmeshv1.FeederView{plan.GetOpen(), plan.GetKeep(), plan.GetRestore(), plan.GetSpared()} {
 		for _, f := range feeders {
-			p.row([]string{"  open", "  keep off", "  restore"}[i], f.GetName(), f.GetGroup(), loadOf(f))
+			p.row([]string{"  open", "  keep off", "  restore", "  spare"}[i], f.GetName(), f.GetGroup(), loadOf(f))
 		}
 	}
 	if len(plan.GetRestore()) > 1 {

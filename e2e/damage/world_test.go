@@ -70,6 +70,9 @@ func newWorld(t *testing.T) *world {
 		folder := w.folder(name)
 		tooltest.Must(0, folder.SaveChain(w.Chain))
 		tooltest.Must(0, config.SaveKey(folder.KeyFile(), w.Secrets[w.id(name)]))
+		if name != "v" { // Or they would pass for recovered hosts, and wait for the culprits.
+			tooltest.Must(0, folder.MarkUnstarted())
+		}
 		tooltest.Must(0, os.WriteFile(folder.ConfigFile(), []byte("reserve_mib = 1\nlog_budget_mib = 64\n"), 0o600))
 	}
 	tooltest.Must(0, config.SaveKey(w.folder("v").NextKeyFile(), keys.NewSecret()))

@@ -28,7 +28,16 @@ func (c controlRoom) qmesh(dir, typed string, args ...string) *harness.Process {
 	return harness.QmeshReading(c.T, strings.NewReader(typed), append(args, "--dir", dir)...)
 }
 
-func newControlRoom(t *testing.T, rtuAddress string) controlRoom {
+func newControlRoom(t *testing.T, rtuAddress string, countsOperations bool) controlRoom {
+	east, west := "", ""
+	if countsOperations {
+		east, west = "0", "1"
+	}
+	return newControlRoomWith(t, "dnp3,"+rtuAddress+",10,0,0,0,3,"+east, "dnp3,"+rtuAddress+",10,1,1,1,3,"+west)
+}
+
+// newControlRoomWith takes the wiring of each feeder, as the sheet has it.
+func newControlRoomWith(t *testing.T, east, west string) controlRoom {
 	dir := tooltest.Must(os.MkdirTemp("", "qm"))
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	c := controlRoom{t, dir, filepath.Join(dir, "mill")}
@@ -36,11 +45,15 @@ func newControlRoom(t *testing.T, rtuAddress string) controlRoom {
 	c.write(dir, "topology.csv", "a,b\nmill,spare\n")
 	c.write(dir, "inventory.csv", "agent,host,authority,role,period,deadline\nmill,mill,north,voter,500ms,8s\ndispatcher,mill,north,proposer\nchief,spare,north,proposer\n")
 	c.write(dir, "dispatchers.csv", "dispatcher,limit MW,shortest rotation,alone MW,approvers\ndispatcher,12,1s,10,chief\nchief,12,1s\n")
-	c.write(dir, "feeders.csv", strings.ReplaceAll("feeder,substation,MW,exempt,protocol,address,outstation,trip,close,position,lockout\n"+
-		"Hospital,mill,9,yes\n=east,mill,5,no,dnp3,RTU,10,0,0,0,3\nwest,mill,5,no,dnp3,RTU,10,1,1,1,3\n", "RTU", rtuAddress))
-	patient := "device.rtu = { poll = '50ms', timeout = '1m' }\n"
+	counter := "breaker.'F'.operations = 'none'\n"
+	if !strings.HasSuffix(east, ",") {
+		counter = "point.'F/operations'.max_age = '1m'\n"
+	}
+	c.write(dir, "feeders.csv", "feeder,substation,MW,exempt,protocol,address,outstation,trip,close,position,lockout,operations\n"+
+		"Hospital,mill,9,yes\n=east,mill,5,no,"+east+"\nwest,mill,5,no,"+west+"\n")
+	patient := "mesh.relies_on_voters = true\ndevice.rtu = { poll = '50ms', timeout = '1m' }\n"
 	for _, name := range []string{"=east", "west"} {
-		patient += strings.ReplaceAll("breaker.'F'.confirm_within = '1m'\npoint.'F/position'.max_age = '1m'\npoint.'F/lockout'.max_age = '1m'\n", "F", name)
+		patient += strings.ReplaceAll("breaker.'F'.confirm_within = '1m'\npoint.'F/position'.max_age = '1m'\npoint.'F/lockout'.max_age = '1m'\n"+counter, "F", name)
 	}
 	c.write(dir, "gateway.toml", patient)
 	for i, host := range []string{"mill", "spare"} {
@@ -109,7 +122,7 @@ func TestDispatcherGoesFromASheetToARotationThatTheControlCentreSees(t *testing.
 	tooltest.Slow(t)
 	t.Parallel()
 	station := rtu.NewDNP3(2)
-	c := newControlRoom(t, serveDNP3(t, station.Outstation))
+	c := newControlRoom(t, serveDNP3(t, station.Outstation), true)
 	c.qmesh(c.host, "", "shed", "north", "13", "--yes", "--as", "dispatcher").Want(2, "limit of 12 MW")
 	c.qmesh(c.host, "", "shed", "north", "5", "--yes", "--as", "mill").Want(2, `does not let "mill" give orders`)
 	c.qmesh(c.host, "", "shed", "north", "12", "--plan", "--as", "dispatcher").Want(0, "falls 2 MW short")
@@ -133,7 +146,7 @@ func TestDispatcherGoesFromASheetToARotationThatTheControlCentreSees(t *testing.
 func TestPeerOutstationIsShedInRotationAndPeerMasterSeesIt(t *testing.T) {
 	needPeers(t)
 	_, wire := peerOutstation(t)
-	c, recording := newControlRoom(t, wire.address), t.TempDir()
+	c, recording := newControlRoom(t, wire.address, false), t.TempDir() // The peer's counters do not follow its breakers.
 	c.rotate()
 	startPeer(t, "master", "-host", c.serve(), "-poll", "100ms", "-timeout", "1m", "-record", recording)
 	for _, row := range []string{"Analog,0,5,ONLINE", "Analog,1,5,ONLINE", "Binary,20,OFF,ONLINE", "Binary,20,ON,ONLINE"} {

@@ -35,6 +35,7 @@ func shedAndRestore(t *testing.T, address, lockout string) {
 		close = { at = "close 0", value = 1 }
 		position = { point = "state", open = 0, closed = 1 }
 		lockout = "lockout"
+		operations = "none"
 		confirm_within = "1m"
 	`, address, lockout))
 	for done, question := range []string{"shed", "restore"} {

@@ -24,10 +24,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-var (
-	killSeed   = flag.Uint64("kill.seed", 1, "draws the victims and the pauses")
-	killOrders = flag.Int("kill.orders", 30, "how many motions to propose")
-)
+var killOrders = flag.Int("kill.orders", 30, "how many motions to propose")
 
 var (
 	fiveHosts = []string{"a", "b", "c", "d", "e"}
@@ -217,7 +214,7 @@ func TestKillsAtRandomMissNoOrderAndFinishNoneTwice(t *testing.T) {
 		}
 	})
 
-	random, hosts := rand.New(rand.NewPCG(*killSeed, 0)), hostKiller{mesh: mesh}
+	random, hosts := rand.New(rand.NewPCG(tooltest.Seed(t), 0)), hostKiller{mesh: mesh}
 	for ; ctx.Err() == nil; time.Sleep(time.Duration(random.IntN(80)) * time.Millisecond) {
 		if random.IntN(25) == 0 {
 			hosts.toggle(random)

@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 }
 
 func actuate(api, credential, network, state string) error {
-	a, err := actuator.Open(actuator.Config{Host: tooltest.Must(client.Dial(api)).Agent(credential), Network: network, Authority: "main", State: state})
+	a, err := actuator.Open(actuator.Config{Missed: func(actuator.Order) {}, Host: tooltest.Must(client.Dial(api)).Agent(credential), Network: network, Authority: "main", State: state})
 	if err != nil {
 		return err
 	}
@@ -56,12 +56,16 @@ func actuate(api, credential, network, state string) error {
 // configure writes a gateway's files for a host's first agent, and returns the function that starts it.
 func configure(t *testing.T, mesh *harness.Mesh, host, tables string) (start func() *harness.Process) {
 	program, path := harness.Build(t, "cmd/qmesh-gateway"), writeSettings(t, mesh, host, tables)
+	if strings.Contains(tables, "write = ") {
+		harness.Start(t, nil, program, "convert", "--in-place", path).Want(0)
+	}
 	return func() *harness.Process { return harness.Start(t, nil, program, "run", path) }
 }
 
 func writeSettings(t *testing.T, mesh *harness.Mesh, host, tables string) (path string) {
 	dir, h := t.TempDir(), mesh.Host(host)
 	head := fmt.Sprintf("[mesh]\napi = %q\nnetwork = %q\nauthority = 'main'\noperators = ['a.1']\nstate = 'state'\ncredential_file = 'agent'\nviewer_credential_file = 'viewer'\n", h.API(), mesh.Network)
+	head += fmt.Sprintf("closer = '%s.1'\nrelies_on_voters = true\n", host)
 	for name, text := range map[string]string{"agent": h.Credential(host + ".1"), "viewer": h.Credential("--viewer"), "gateway.toml": tables + "\n" + head} {
 		tooltest.Must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}

@@ -110,6 +110,7 @@ func newSite(t *testing.T, mesh *hosttest.Mesh, i int) *site {
 		tooltest.Must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
 	program := harness.Build(t, "cmd/qmesh-gateway")
+	harness.Start(t, nil, program, "convert", "--in-place", filepath.Join(dir, "gateway.toml")).Want(0)
 	s.gateway = &victim{name: s.name, down: true, start: func() *harness.Process {
 		return harness.Start(t, nil, program, "run", filepath.Join(dir, "gateway.toml"))
 	}}

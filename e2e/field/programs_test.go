@@ -71,7 +71,10 @@ type alone struct {
 func newAlone(t *testing.T) *alone { return newAloneWith(t, harness.Unhurried) }
 
 func newAloneWith(t *testing.T, deadline string) *alone {
-	mesh := harness.New(t, "a-b b-c c-d d-a a-c", "--period", "500ms", deadline)
+	return aloneOn(t, harness.New(t, "a-b b-c c-d d-a a-c", "--period", "500ms", deadline))
+}
+
+func aloneOn(t *testing.T, mesh *harness.Mesh) *alone {
 	mesh.Start("a", "b", "c", "d")
 	hosttest.KeepVoting(t, mesh.Host("b").Agent(1), mesh.Host("c").Agent(1), mesh.Host("d").Agent(1))
 	return &alone{t: t, mesh: mesh, proposer: mesh.Host("a").Agent(1), before: func() {}}

@@ -109,6 +109,7 @@ func start(t testing.TB, input io.Reader, env []string, program string, args []s
 		p.Kill()
 		if t.Failed() && !p.command.ProcessState.Success() {
 			output := p.Output()
+			tooltest.Keep(t, fmt.Sprintf("%s-%d.log", filepath.Base(program), p.PID()), p.command.String()+"\n"+output)
 			t.Logf("%s %s (%v):\n%s", filepath.Base(program), strings.Join(args, " "), p.command.ProcessState, output[max(0, len(output)-3000):])
 		}
 	})

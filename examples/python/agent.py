@@ -1,169 +1,106 @@
-"""A load-shedding agent that needs only Python's standard library and the JSON API.
+"""A load-shedding agent that needs only Python's standard library and `qmesh`.
 
-It votes to shed while the grid's frequency is low, and opens its breaker only on a tally
-that `qmesh verify` has checked.
+It votes to shed while the grid's frequency is low, and opens its breaker on each order that
+`qmesh orders` has verified. A file stands for the breaker, and gains a line for each trip.
 
     QMESH_CREDENTIAL=... python3 agent.py --socket api.sock --network IDENTITY --feeder 7
 """
 
 import argparse
-import base64
 import http.client
 import json
 import logging
 import os
 import socket
 import subprocess
+import sys
+import threading
 import time
-from dataclasses import dataclass, field
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 LOW_HERTZ = 49.2
-CANNOT_JUDGE = 2
-CLOCK_ALLOWANCE = timedelta(seconds=5)
+FRESH_MS = 1000
 Message = dict[str, Any]
 log = logging.getLogger(__name__)
 
 
-class RefusedError(Exception):
-    """The host understood the call and said no."""
-
-
-class GapError(Exception):
-    """Some results can no longer be given. The last word is a cursor that goes on without them."""
-
-
-class UnjudgedError(Exception):
-    """A tally cannot be checked yet, as while its electorate hands over."""
-
-
-class UnixConnection(http.client.HTTPConnection):
-    """HTTP over the host's Unix socket."""
-
-    def __init__(self, path: Path) -> None:
-        super().__init__("localhost")
-        self.path = path
-
-    def connect(self) -> None:
-        self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.settimeout(40)
-        self.sock.connect(str(self.path))
-
-
-@dataclass
-class Agent:
-    host: UnixConnection
-    credential: str
-    network: str
-    authority: str
-    feeder: str
-    meter: Path
-    qmesh: str
-    cursor: str = ""
-    last_slot: int = 0
-    unjudged: bool = False
-    backlog: list[Message] = field(default_factory=list)
-
-    def call(self, method: str, request: Message) -> Message:
-        headers = {"Content-Type": "application/json", "Authorization": f"Bearer {self.credential}"}
-        self.host.request("POST", f"/qmesh.v1.AgentService/{method}", json.dumps(request), headers)
-        response = self.host.getresponse()
+def call(path: Path, method: str, request: Message) -> Message:
+    """One call of the JSON API, over the host's Unix socket."""
+    host = http.client.HTTPConnection("localhost")
+    credential = os.environ["QMESH_CREDENTIAL"]
+    headers = {"Content-Type": "application/json", "Authorization": f"Bearer {credential}"}
+    with socket.socket(socket.AF_UNIX) as host.sock:
+        host.sock.settimeout(40)
+        host.sock.connect(str(path))
+        host.request("POST", f"/qmesh.v1.AgentService/{method}", json.dumps(request), headers)
+        response = host.getresponse()
         answer: Message = json.load(response)
-        if response.status == http.HTTPStatus.SERVICE_UNAVAILABLE:
-            raise ConnectionError(answer["message"])
-        if answer.get("code") == "data_loss":
-            raise GapError(answer["message"])
-        if response.status != http.HTTPStatus.OK:
-            raise RefusedError(answer["message"])
-        return answer
+    if response.status != http.HTTPStatus.OK:
+        raise ConnectionError(answer["message"])
+    return answer
 
-    def run(self) -> None:
-        while True:
-            try:
-                self.poll()
-            except GapError as gap:
-                # Hosts prune no order that is in force.
-                log.info("going on: %s", gap)
-                self.cursor = str(gap).split()[-1]
-            except (OSError, http.client.HTTPException) as error:
-                # The cursor stays good while the host restarts, even without its disk.
-                log.info("waiting for the host: %s", error)
-                self.host.close()
-                time.sleep(0.2)
 
-    def poll(self) -> None:
-        interest = {"motions": True, "results": True, "authorities": [self.authority]}
-        wait_ms = 30_000 if self.cursor and not self.backlog else 0
-        if self.unjudged:
-            wait_ms, self.unjudged = 200, False
-        events = self.call("Poll", interest | {"cursor": self.cursor, "waitMs": wait_ms})
-        for motion in events["motions"]:
-            self.vote(motion)
-        # After a pause a newer result may be waiting, so act only once the host has no more.
-        self.backlog += events["results"]
-        while self.backlog and not events["results"]:
-            newest = max(self.backlog, key=lambda result: int(result["slot"]))
-            try:
-                if self.is_new_order(newest):
-                    log.info("OPENING the breaker of feeder %s", self.feeder)
-            except RefusedError as error:
-                log.info("the breaker stays as it is: %s", error)
-            except UnjudgedError:
-                # No second event comes. Older results wait too, since this one may overtake them.
-                self.unjudged = True
-                break
-            self.backlog.remove(newest)
-        if not self.cursor:
-            log.info("ready")
-        self.cursor = events["cursor"]
+def vote(args: argparse.Namespace, motion: Message) -> None:
+    ballot: Message = {key: motion[key] for key in ("authority", "slot", "digest")}
+    try:
+        ballot["option"] = "shed" if float(args.meter.read_text()) < LOW_HERTZ else "hold"
+    except (OSError, ValueError):
+        ballot["option"] = None
+    if motion["ordered"] or ballot["option"] not in motion["options"]:
+        ballot |= {"option": None, "abstain": True}
+    log.info("vote on %r: %s", motion["id"], call(args.socket, "Vote", ballot)["status"])
 
-    def vote(self, motion: Message) -> None:
-        vote: Message = {key: motion[key] for key in ("authority", "slot", "digest")}
+
+def keep_voting(args: argparse.Namespace) -> None:
+    poll: Message = {"motions": True, "authorities": [args.authority], "waitMs": 30_000}
+    while True:
         try:
-            vote["option"] = "shed" if float(self.meter.read_text()) < LOW_HERTZ else "hold"
-        except (OSError, ValueError):
-            vote["abstain"] = True
-        reply = self.call("Vote", vote)
-        log.info("vote on %r: %s %s", motion["id"], reply["status"], reply["reason"])
+            events = call(args.socket, "Poll", poll)
+            for motion in events["motions"]:
+                vote(args, motion)
+            poll["cursor"] = events["cursor"]
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            log.info("waiting for the host: %s", error)
+            poll.pop("cursor", None)  # Without one, the open motions come again.
+            time.sleep(0.2)
 
-    def is_new_order(self, result: Message) -> bool:
-        """The host could be compromised, so only checked evidence can open the breaker."""
-        if result["state"] != "STATE_SAVED":
-            log.info("the breaker stays as it is: %s: %r", result["state"], result["reason"])
-            return False
-        where = {"authority": result["authority"], "slot": result["slot"]}
-        demands = ["--network", self.network, "--authority", self.authority, "--allows", "shed"]
-        checked = subprocess.run(
-            [self.qmesh, "verify", "-", "--json", *demands],
-            input=json.dumps(self.call("Export", {"round": where})),
-            stdout=subprocess.PIPE,
-            text=True,
-            check=False,
-        )
-        report = json.loads(checked.stdout or "{}")
-        outcome = (report.get("outcomes") or [{}])[0]
-        unjudged = checked.returncode == CANNOT_JUDGE or outcome.get("unconfirmed")
-        if unjudged and self.may_yet_count(result["motion"]):
-            raise UnjudgedError
-        body = base64.b64decode(outcome.get("body") or "")
-        is_new = body == f"feeder {self.feeder}".encode() and outcome["slot"] > self.last_slot
-        if is_new and outcome["winner"] and outcome["authority"] == self.authority:
-            # A "hold" overtakes an older "shed" too, unless fast clocks have dated it ahead.
-            ahead = datetime.fromisoformat(outcome["opened"]) - datetime.now(UTC)
-            if ahead <= CLOCK_ALLOWANCE:
-                self.last_slot = outcome["slot"]
-        if checked.returncode != 0:
-            log.info("the breaker stays as it is: %s", report.get("problem", "no verdict"))
-        elif not is_new:
-            log.info("the breaker stays as it is: the order for %r is not ours, or not new", body)
-        return checked.returncode == 0 and is_new
 
-    def may_yet_count(self, motion: Message) -> bool:
-        """This is the host's word. By lying it could only withhold an order."""
-        ours = base64.b64decode(motion["body"]) == f"feeder {self.feeder}".encode()
-        return ours and datetime.now(UTC) < datetime.fromisoformat(motion["expires"])
+def act(breaker: Path, order: Message) -> str:
+    now_ms = time.time() * 1000
+    # The line may have waited in the pipe, while this program was paused.
+    if now_ms >= order["expires_ms"] or abs(now_ms - order["sent_ms"]) > FRESH_MS:
+        return "retry"
+    trip = f"{order['slot']}\n"
+    if order["superseded"]:
+        log.info("the breaker stays as it is: %r is superseded", order["id"])
+    elif order["winner"] != "shed":
+        log.info('the breaker stays as it is: "%s" won', order["winner"])
+    elif order["interrupted"] and breaker.exists() and breaker.read_text().endswith(trip):
+        log.info("the breaker has had this trip already")
+    else:
+        with breaker.open("a") as coil:
+            coil.write(trip)
+        log.info("OPENING the breaker of %s", order["body"])
+    return "done"
+
+
+def obey(args: argparse.Namespace) -> int:
+    command = [args.qmesh, "orders", args.authority, "--api", f"unix:{args.socket}"]
+    command += ["--network", args.network, "--state", args.state, "--body", f"feeder {args.feeder}"]
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, encoding="utf-8") as orders:
+        for line in orders.stdout or ():
+            event = json.loads(line)
+            if event["event"] == "order":
+                print(act(args.breaker, event), file=orders.stdin, flush=True)
+            elif event["event"] == "missed":
+                if not event["superseded"]:
+                    log.error("ALARM: missed the order of slot %d", event["slot"])
+                print("done", file=orders.stdin, flush=True)
+            else:
+                log.info("%s %s", event["event"], event.get("why", ""))
+    return orders.returncode
 
 
 def main() -> None:
@@ -173,18 +110,13 @@ def main() -> None:
     parser.add_argument("--authority", default="main")
     parser.add_argument("--feeder", required=True)
     parser.add_argument("--meter", type=Path, default=Path("hertz.txt"))
+    parser.add_argument("--breaker", type=Path, default=Path("breaker.txt"))
+    parser.add_argument("--state", default="orders.state")
     parser.add_argument("--qmesh", default="qmesh", help="the command that verifies")
     args = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    Agent(
-        host=UnixConnection(args.socket),
-        credential=os.environ["QMESH_CREDENTIAL"],
-        network=args.network,
-        authority=args.authority,
-        feeder=args.feeder,
-        meter=args.meter,
-        qmesh=args.qmesh,
-    ).run()
+    threading.Thread(target=keep_voting, args=(args,), daemon=True).start()
+    sys.exit(obey(args))
 
 
 if __name__ == "__main__":

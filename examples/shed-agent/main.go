@@ -39,6 +39,11 @@ func main() {
 	orders, err := actuator.Open(actuator.Config{
 		Host: agent, Network: *identity, Authority: *authority, State: *state,
 		Subject: func(o *verify.Outcome) (string, bool) { return *feeder, string(o.Body) == "feeder "+*feeder },
+		Missed: func(order actuator.Order) {
+			if !order.Superseded {
+				log.Printf("ALARM: order %s expired before it was carried out", order.ID)
+			}
+		},
 	})
 	if err != nil {
 		log.Fatal(err)

@@ -15,12 +15,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// retryAfter is the pause after a part has failed. It lets a command that has borrowed a dispatcher's messages finish.
+// retryAfter is the pause after a part has failed.
 const retryAfter = 5 * time.Second
 
 // Config describes a host's desks.
@@ -39,11 +39,14 @@ type Config struct {
 type Room struct {
 	config Config
 	posts  map[string]*post
+	// readers is by dispatcher. Gateways report to every one, and a desk needs one copy.
+	readers map[string]*reader
+	closed  chan struct{}
 }
 
 // New reads what the desks remember. It does not call the host.
 func New(config Config) *Room {
-	r := &Room{config: config, posts: map[string]*post{}}
+	r := &Room{config: config, posts: map[string]*post{}, readers: map[string]*reader{}, closed: make(chan struct{})}
 	m, local := config.Manifest(), map[manifest.AuthorityID][]string{}
 	for _, g := range m.Grants {
 		if name := m.Agents[g.Agent].Name; config.Dispatchers[name] != nil {
@@ -51,7 +54,11 @@ func New(config Config) *Room {
 		}
 	}
 	for id, dispatchers := range local {
-		r.posts[m.Authorities[id].Name] = newPost(config, id, dispatchers)
+		p, first := newPost(config, id, dispatchers), dispatchers[0]
+		if r.readers[first] == nil {
+			r.readers[first] = &reader{dispatcher: config.Dispatchers[first], grown: make(chan struct{})}
+		}
+		r.posts[p.authority], r.readers[first].posts = p, append(r.readers[first].posts, p)
 	}
 	return r
 }
@@ -59,6 +66,7 @@ func New(config Config) *Room {
 // Run carries out orders until ctx ends.
 func (r *Room) Run(ctx context.Context) {
 	var running sync.WaitGroup
+	defer close(r.closed)
 	defer running.Wait()
 	persist := func(what string, run func(context.Context) error) {
 		running.Go(func() {
@@ -68,16 +76,15 @@ func (r *Room) Run(ctx context.Context) {
 			}
 		})
 	}
-	readers := map[string][]*post{} // Gateways report to every dispatcher, and a desk needs one copy.
 	for _, p := range r.posts {
-		readers[p.dispatchers[0]] = append(readers[p.dispatchers[0]], p)
 		persist("a desk cannot follow the saved steps", p.follow)
 		running.Go(func() { p.lead(ctx) })
 		running.Go(func() { p.confirm(ctx) })
+		running.Go(func() { p.tend(ctx) })
 		running.Go(func() { p.keep(ctx) })
 	}
-	for dispatcher, posts := range readers {
-		persist("a desk gets no reports", func(ctx context.Context) error { return collect(ctx, r.config.Dispatchers[dispatcher], posts) })
+	for _, reader := range r.readers {
+		persist("a desk gets no reports", reader.run)
 	}
 }
 
@@ -88,30 +95,6 @@ func pause(ctx context.Context, d time.Duration) {
 	}
 }
 
-// collect confirms only reports, so the sender of any other message is told that nobody has consumed it.
-func collect(ctx context.Context, dispatcher *client.Agent, posts []*post) error {
-	mail, err := dispatcher.Mail(client.MailOptions{Receive: true})
-	if err != nil {
-		return err
-	}
-	defer mail.Close()
-	for {
-		messages, err := mail.Receive(ctx)
-		if err != nil {
-			return err
-		}
-		for _, m := range messages {
-			r, err := report.Decode(m.Payload)
-			for i := 0; err == nil && i < len(posts); i++ {
-				posts[i].reported(m.From, r)
-			}
-			if err == nil || m.Gap > 0 {
-				mail.Confirm(m)
-			}
-		}
-	}
-}
-
 func (r *Room) post(authority string) (*post, error) {
 	if p := r.posts[authority]; p != nil {
 		return p, nil
@@ -119,16 +102,52 @@ func (r *Room) post(authority string) (*post, error) {
 	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this host has dispatchers for %q, and none for %.80q", slices.Sorted(maps.Keys(r.posts)), authority))
 }
 
+func (r *Room) postOf(dispatcher, authority string) (*post, error) {
+	p, err := r.post(authority)
+	if err == nil && !slices.Contains(p.dispatchers, dispatcher) {
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the manifest does not let %q give orders in %q", dispatcher, authority))
+	}
+	return p, err
+}
+
 // Order serves that call of DispatchService.
 func (r *Room) Order(ctx context.Context, dispatcher string, request *qmeshv1.OrderRequest) (*qmeshv1.OrderResponse, error) {
-	p, err := r.post(request.GetAuthority())
+	p, err := r.postOf(dispatcher, request.GetAuthority())
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(p.dispatchers, dispatcher) {
-		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the manifest does not let %q give orders in %q", dispatcher, p.authority))
-	}
 	return p.order(ctx, dispatcher, request)
+}
+
+// Direct serves that call of DispatchService.
+func (r *Room) Direct(ctx context.Context, dispatcher string, request *qmeshv1.DirectRequest) (*qmeshv1.DirectResponse, error) {
+	p, err := r.postOf(dispatcher, request.GetAuthority())
+	if err != nil {
+		return nil, err
+	}
+	return p.direct(ctx, dispatcher, request)
+}
+
+// Acknowledge serves that call of DispatchService.
+func (r *Room) Acknowledge(dispatcher string, request *qmeshv1.AcknowledgeRequest) (*qmeshv1.AcknowledgeResponse, error) {
+	p, err := r.postOf(dispatcher, request.GetAuthority())
+	if err != nil {
+		return nil, err
+	}
+	if p.at(func(d *desk.Desk, _ time.Time) { err = d.Acknowledge(request.GetFeeders()) }); err != nil {
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	}
+	p.Log.Info("failure to open acknowledged", "by", dispatcher, "feeders", request.GetFeeders())
+	return &qmeshv1.AcknowledgeResponse{}, nil
+}
+
+// Reports serves that call of DispatchService.
+func (r *Room) Reports(ctx context.Context, dispatcher string, send func(*qmeshv1.ReportsResponse) error) error {
+	reader := r.readers[dispatcher]
+	if reader == nil {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("this host does not receive the messages of %q", dispatcher))
+	}
+	return reader.watch(ctx, r.closed, send)
 }
 
 // Shedding serves that call of DispatchService.

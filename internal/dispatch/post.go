@@ -38,10 +38,14 @@ type post struct {
 	proposing, caughtUp chan struct{}
 	catchUp             func()
 	orders              atomic.Pointer[actuator.Actuator]
+	// lostBoard is set if the desk has started with no memory of the directives.
+	lostBoard bool
 	// rollCalled is when the gateways were last asked for reports. It needs proposing.
 	rollCalled time.Time
 	// confirmed is when the desk was last known to have every recent step.
 	confirmed atomic.Pointer[time.Time]
+	// deaf is set while the reports do not reach the desk.
+	deaf atomic.Bool
 	// files is held while outages move from the desk to their file.
 	files sync.Mutex
 
@@ -56,7 +60,8 @@ func newPost(config Config, id manifest.AuthorityID, dispatchers []string) *post
 	p := &post{Config: config, authority: m.Authorities[id].Name, dispatchers: dispatchers, proposing: make(chan struct{}, 1), caughtUp: make(chan struct{})}
 	p.Dir, p.Log = filepath.Join(config.Dir, fmt.Sprintf("%.16s-%d", m.NetworkID(), id)), config.Log.With("desk", p.authority)
 	p.catchUp = sync.OnceFunc(func() { close(p.caughtUp) })
-	p.desk = desk.New(step.NewTable(&m.Body, p.authority), dispatchers, p.recall(), p.Now())
+	memory := p.recall()
+	p.lostBoard, p.desk = memory.Board == nil, desk.New(step.SignedTable(m, p.authority), dispatchers, memory, p.Now())
 	return p
 }
 
@@ -65,7 +70,7 @@ func (p *post) at(use func(d *desk.Desk, now time.Time)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if m := p.Manifest(); m.Number != p.desk.Table.Manifest {
-		p.desk.Table = step.NewTable(&m.Body, p.authority)
+		p.desk.Table = step.SignedTable(m, p.authority)
 	}
 	use(p.desk, p.Now())
 }
@@ -75,6 +80,7 @@ func (p *post) reported(from string, r *report.Report) {
 }
 
 func (p *post) saved(outcomes []*verify.Outcome) {
+	p.directed(outcomes)
 	var steps []*step.Motion
 	for _, o := range outcomes {
 		if m, is := o.Step(); is {
@@ -92,14 +98,17 @@ func (p *post) follow(ctx context.Context) error {
 	}
 	orders, err := actuator.Open(actuator.Config{
 		Host: p.Dispatchers[p.dispatchers[0]], Network: p.Manifest().NetworkID().String(), Authority: p.authority, State: state,
-		Subject: func(o *verify.Outcome) (string, bool) { return "step", o.Winner == step.Switch && step.Is(o.Body) },
-		Seen:    p.saved, CaughtUp: p.catchUp, Missed: func(actuator.Order) {}, Saved: func(error) {}, Log: p.Log, Now: p.Now,
+		Subject: func(o *verify.Outcome) (string, bool) {
+			return "step", o.Winner == step.Switch && (step.Is(o.Body) || step.IsDirective(o.Body))
+		},
+		Earlier: p.directed, LostSeen: p.lostBoard,
+		Seen: p.saved, CaughtUp: p.catchUp, Missed: func(actuator.Order) {}, Saved: func(error) {}, Log: p.Log, Now: p.Now,
 	})
 	if err != nil {
 		return err
 	}
 	p.orders.Store(orders)
-	return errors.Join(orders.Run(ctx, func(context.Context, actuator.Order) error { return nil }), orders.Close())
+	return errors.Join(orders.Run(ctx, nil), orders.Close())
 }
 
 // takeTurn waits until the desk knows the saved steps, and none of its own is under way.
@@ -152,6 +161,9 @@ func (p *post) advance(ctx context.Context) error {
 	}
 	_, err = p.propose(ctx, dispatcher, next, func(d *desk.Desk, now time.Time) bool {
 		again, _ := d.Next(now)
+		if again != nil { // Newer words can wait for the next step.
+			again.Words = next.Words
+		}
 		return reflect.DeepEqual(again, next)
 	})
 	return err
@@ -168,6 +180,7 @@ func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.Or
 	defer done()
 	p.callRoll(waiting, dispatcher)
 	var first, overtaken *step.Step
+	var spared bool
 	for failure := error(nil); ; overtaken = first {
 		if p.at(func(d *desk.Desk, now time.Time) { first, plan, err = d.Plan(dispatcher, request, now) }); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -181,6 +194,14 @@ func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.Or
 		}
 		if !request.GetUnseen() && request.GetConfirm() != plan.GetDigest() {
 			return plan, nil
+		}
+		if !spared {
+			if err := p.spare(ctx, dispatcher, request); err != nil {
+				return nil, connect.NewError(connect.CodeAborted, err)
+			}
+			if spared = true; len(request.GetExcept())+len(request.GetInclude()) > 0 { // That has taken a round or two.
+				continue
+			}
 		}
 		stands := func(d *desk.Desk, now time.Time) bool {
 			again, shown, err := d.Plan(dispatcher, request, now)
@@ -205,6 +226,9 @@ func (p *post) view(all bool) (v *qmeshv1.SheddingView) {
 	})
 	if p.unsure() {
 		v.Unsure, v.Concerns = true, append([]string{unconfirmed}, v.Concerns...)
+	}
+	if p.deaf.Load() {
+		v.Unsure, v.Concerns = true, append(v.Concerns, "this host gets no reports, as when another program receives the messages of "+p.dispatchers[0])
 	}
 	return v
 }

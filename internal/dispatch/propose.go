@@ -25,8 +25,8 @@ const (
 )
 
 var (
-	errAbstained   = errors.New("gateways abstain while they start, and other programs know no steps")
-	errHeld        = errors.New("gateways hold any close during a sag or with a dead meter")
+	errAbstained   = errors.New("gateways abstain while they start or if their release is too old, and other programs know no steps")
+	errHeld        = errors.New("gateways hold any close during a sag or a stand-down or with a dead meter, and any trip beyond the limit")
 	errOutdated    = errors.New("the plan has changed while the step waited for its round")
 	errRoundFailed = errors.New("the step's round has failed")
 )
@@ -41,10 +41,12 @@ func notAgreed(r *client.Result) error {
 	return fmt.Errorf("only %d of %d voters agreed to the step, and %d voted to hold: %w. Each logs its reason", votes[0], r.GetElectorate(), votes[1], why)
 }
 
+func newID(notes step.Notes) string { return notes.MotionID(rand.Text()[:10]) }
+
 // put returns once a motion's round has opened.
-func (p *post) put(ctx context.Context, dispatcher string, body []byte, notes step.Notes, urgent bool) (slot uint64, id string, err error) {
+func (p *post) put(ctx context.Context, dispatcher string, body []byte, undated string, urgent bool) (slot uint64, id string, err error) {
 	agent := p.Dispatchers[dispatcher]
-	if id, err = agent.Dated(ctx, p.authority, notes.MotionID(rand.Text()[:10])); err != nil {
+	if id, err = agent.Dated(ctx, p.authority, undated); err != nil {
 		return 0, "", err
 	}
 	opening, err := agent.Propose(ctx, &client.Proposal{
@@ -70,7 +72,7 @@ func (p *post) callRoll(ctx context.Context, dispatcher string) {
 	}
 	opening, cancel := context.WithTimeout(ctx, decideWithin/2)
 	defer cancel()
-	if _, _, err := p.put(opening, dispatcher, []byte(step.RollCall), step.Notes{}, true); err != nil {
+	if _, _, err := p.put(opening, dispatcher, []byte(step.RollCall), newID(step.Notes{}), true); err != nil {
 		return // A shed waits for no report.
 	}
 	p.rollCalled = time.Now()
@@ -87,7 +89,7 @@ func (p *post) decide(ctx context.Context, dispatcher string, s *step.Step, stan
 		p.await(waiting, lookEvery/2, func(d *desk.Desk, now time.Time) bool { return !stands(d, now) })
 		drop(errOutdated)
 	})
-	slot, id, err := p.put(waiting, dispatcher, s.Body(), s.Notes, len(s.Open) > 0)
+	slot, id, err := p.put(waiting, dispatcher, s.Body(), newID(s.Notes), len(s.Open) > 0)
 	drop(nil)
 	watching.Wait()
 	if err != nil && errors.Is(context.Cause(waiting), errOutdated) {
@@ -95,12 +97,16 @@ func (p *post) decide(ctx context.Context, dispatcher string, s *step.Step, stan
 	} else if err != nil {
 		return nil, err
 	}
+	return p.awaitTally(ctx, dispatcher, slot, id, s.Body())
+}
+
+func (p *post) awaitTally(ctx context.Context, dispatcher string, slot uint64, id string, body []byte) (*client.Result, error) {
 	for every := glanceEvery; ; every = min(every+glanceEvery, lookEvery) {
 		pause(ctx, every)
 		switch r, err := p.Dispatchers[dispatcher].Result(ctx, p.authority, slot); {
 		case err != nil:
 			return nil, errors.Join(client.ErrUncertain, err)
-		case r.GetState() == client.Saved && r.GetMotion().GetId() == id && bytes.Equal(r.GetMotion().GetBody(), s.Body()):
+		case r.GetState() == client.Saved && r.GetMotion().GetId() == id && bytes.Equal(r.GetMotion().GetBody(), body):
 			return r, nil
 		case r.GetState() == client.Saved, r.GetState() == client.Failed, r.GetState() == client.Empty, r.GetGivenUp():
 			return nil, fmt.Errorf("%w in slot %d: %s", errRoundFailed, slot, r.GetReason())

@@ -89,7 +89,7 @@ func (g *Gateway) alarms(o *output) []switchgear.Alarm {
 
 // countAlarms returns the health points that are about outputs.
 func (g *Gateway) countAlarms() map[string]float64 {
-	counts := map[string]float64{"bad_outputs": 0, "bad_links": 0, "needs_settings": 0, "holds": 0, missed: 0, mismatched: 0, conflicting: 0, heldBack: 0, unconfirmed: 0}
+	counts := map[string]float64{"bad_outputs": 0, "bad_links": 0, "needs_settings": float64(len(g.needs)), "holds": 0, missed: 0, mismatched: 0, conflicting: 0, heldBack: 0, unconfirmed: 0}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, o := range g.outputs {
@@ -107,8 +107,10 @@ func (g *Gateway) countAlarms() map[string]float64 {
 		counts["bad_outputs"] += flag(bad)
 		counts["bad_links"] += flag(fault != nil)
 		counts["needs_settings"] += flag(len(o.needs) > 0)
-		counts["holds"] += flag(o.Hold() != nil || o.StepHold() != nil)
+		counts["holds"] += flag(o.Hold() != nil || o.StepHold() != nil || o.marks().Opened > 0)
 	}
+	counts["needs_settings"] += flag(g.closerUnknown)
+	counts["stands_down"], counts["unsure"] = flag(g.halt.By != ""), flag(g.unsure())
 	counts["differs"], counts["watch_only"] = float64(len(g.differs)), flag(g.mesh.WatchOnly)
 	return counts
 }

@@ -29,8 +29,9 @@ const (
 	second   = time.Second
 	validFor = 30 * second
 
-	meshKeys = `api = "unix:api.sock", credential_file = "agent.credential", authority = "main", other_authorities = ["south"], state = "state",` +
-		` network = "0000000000000000000000000000000000000000000000000000000000000000"`
+	guardKeys = ` closer = "site", relies_on_voters = true,`
+	meshKeys  = `api = "unix:api.sock", credential_file = "agent.credential", authority = "main", other_authorities = ["south"], state = "state",` +
+		guardKeys + ` network = "0000000000000000000000000000000000000000000000000000000000000000"`
 	meshTable     = "mesh = { " + meshKeys + " }\n"
 	stationTables = meshTable + `
 		device.rtu = { protocol = "bench" }
@@ -44,6 +45,7 @@ const (
 	shedHead = `
 		[question.shed]
 		point = "frequency"
+		local = false
 		amounts = [0, 100, 10]
 		vote = [{ below = 49.0, choose = 60 }, { below = 49.5, choose = 30 }]
 		propose = { below = 49.5 }
@@ -65,6 +67,7 @@ const (
 		trip = { at = "trip", value = 1 }
 		close = { at = "shut", value = 1 }
 		lockout = "lockout"
+		operations = "none"
 		` + contactKey + shedHead + `open = [{ breaker = "feeder", at_least = 30 }]` + restoreHead + `close = [{ breaker = "feeder", when = "restore" }]`
 	level = `
 		level.mw = { device = "rtu", at = "mw", read_back = "mw", sheds = "up", lockout = "lockout" }
@@ -80,6 +83,7 @@ const (
 	oldFeeder = `
 		[question.feeder]
 		point = "frequency"
+		local = false
 		options = ["open", "close", "hold"]
 		vote = [{ below = 49.5, choose = "open" }, { above = 49.9, choose = "close" }]
 		otherwise = "hold"
@@ -93,7 +97,7 @@ var (
 	latched = strings.NewReplacer(`"trip", value = 1`, `"a", value = 1`, `"shut", value = 1`, `"a", value = 0`, contactKey, `position = "coil"`).Replace(declared)
 
 	// counted is declared with a count of operations, without which no permit outlasts a gap.
-	counted = strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1)
+	counted = strings.Replace(declared, `operations = "none"`, "operations = 'count'", 1)
 
 	errSilent = errors.New("no answer")
 	errFull   = errors.New("no space left on device")
@@ -126,11 +130,11 @@ type bench struct {
 // site is one gateway, with its host, its disk and its link to the equipment. The bench's lock guards its faults.
 type site struct {
 	*bench
-	name, path string
-	g          *Gateway
-	stop       func()
-	booted     time.Time
-	reports    map[string]func(field.Sample)
+	name, agent, path string
+	g                 *Gateway
+	stop              func()
+	booted            time.Time
+	reports           map[string]func(field.Sample)
 
 	// mail holds the reports that it has sent, by their readers.
 	mail map[string][]*report.Report
@@ -179,8 +183,10 @@ func onBench(t *testing.T, tables string, story func(*bench)) {
 	})
 }
 
-func (b *bench) addSite(file string) *site {
-	s := &site{bench: b, name: fmt.Sprint("g", len(b.sites)+1), path: folderWith(b.t, file), booted: time.Now(), stop: func() {}, mail: map[string][]*report.Report{}}
+func (b *bench) addSite(file string) *site { return b.addAgent("site", file) }
+
+func (b *bench) addAgent(agent, file string) *site {
+	s := &site{bench: b, agent: agent, name: fmt.Sprint("g", len(b.sites)+1), path: folderWith(b.t, file), booted: time.Now(), stop: func() {}, mail: map[string][]*report.Report{}}
 	b.sites = append(b.sites, s)
 	s.start()
 	return s
@@ -188,7 +194,7 @@ func (b *bench) addSite(file string) *site {
 
 // addRemote adds a standby on another machine.
 func (b *bench) addRemote(tables string) *site {
-	return b.addSite(strings.Replace(stationTables, meshKeys, meshKeys+", standby = true", 1) + tables)
+	return b.addAgent("remote", stationTables+tables)
 }
 
 func (s *site) protocols() map[string]func(field.Settings) (field.Device, error) {
@@ -209,18 +215,19 @@ func (s *site) start() {
 		}
 		return do()
 	}
+	statePath := g.mesh.statePath()
 	g.disk.replace = func(data []byte) error {
 		if g.disk.file.Unusable {
 			return write(func() error { return g.disk.file.Replace(data) })
 		}
-		return write(func() error { return os.WriteFile(g.mesh.statePath(), data, 0o600) })
+		return write(func() error { return os.WriteFile(statePath, data, 0o600) })
 	}
 	g.disk.probe = func() error { return write(func() error { return nil }) }
 	s.g, g.machine, g.sources = g, s, []source{s, southern{s}}
 	g.wall = func() time.Time { return time.Now().Add(time.Duration(s.ownOff.Load())) }
 	g.start()
 	tooltest.Must(0, g.excludeOthers())
-	g.noteAgent(map[bool]string{false: "site", true: "remote"}[g.mesh.Standby && s.table.Load() != nil])
+	g.noteAgent(s.agent)
 	var tasks sync.WaitGroup
 	s.stop = func() {
 		cancel()
@@ -233,7 +240,7 @@ func (s *site) start() {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Go(func() {
-		tooltest.Must(0, g.keepReporting(ctx, func(to string, payload []byte) error {
+		tooltest.Must(0, g.keepReporting(ctx, signAsSite, func(to string, payload []byte) error {
 			field.Sleep(ctx, time.Duration(s.mailDelay.Load()))
 			s.with(func() { s.mail[to] = append(s.mail[to], tooltest.Must(report.Decode(payload))) })
 			return nil
@@ -336,6 +343,9 @@ func (s *site) ReadPast(context.Context, time.Time, time.Time) error {
 	return nil
 }
 
+// CatchUp leaves the orders in force to Current.
+func (*site) CatchUp(context.Context, time.Time) error { return nil }
+
 func (s *site) Expires(o *verify.Outcome) time.Time {
 	if limit := time.Duration(s.loweredCap.Load()); limit > 0 {
 		return o.Opened.Add(limit)
@@ -352,6 +362,8 @@ func (*site) Proposers(o *verify.Outcome) []verify.Proposer {
 }
 
 func (b *bench) Feeders() *verify.FeederTable { return b.table.Load() }
+
+func (b *bench) FeedersAt(time.Time) *verify.FeederTable { return b.table.Load() }
 
 // southern is the second authority, which has no feeders.
 type southern struct{ *site }

@@ -30,25 +30,29 @@ func (g *Gateway) questionFor(body string) *question {
 
 // closeTask returns the part of such an order in an output, or nil. It needs the gateway's lock.
 func (g *Gateway) closeTask(o *output, given *order) *switchgear.Task {
-	names := []string{g.state.Agent}
-	if f := o.feeder.of; f != nil { // A standby must know of its closer's order too.
+	names := []string{g.state.Agent, g.mesh.Closer} // A standby must know of its closer's order too.
+	if f := o.feeder.of; f != nil {
 		names = f.table.Gateways(o.feeder.at)
 	}
 	named := func(agent string) bool { return agent != "" && given.Question == closePrefix+agent+"/"+o.name }
 	if o.Level || o.lower == nil || !slices.ContainsFunc(names, named) {
 		return nil
 	}
+	return g.closeByName(o, given)
+}
+
+func (g *Gateway) closeByName(o *output, given *order) *switchgear.Task {
 	subject := g.questions[o.subject]
-	return &switchgear.Task{Order: &given.Order, Kind: switchgear.Close, Reserve: subject != nil && subject.closesAsReserve(o), Refused: !given.ByHand || given.Stranger}
+	return &switchgear.Task{Order: &given.Order, Kind: switchgear.Close, Named: true, Reserve: subject != nil && subject.closesAsReserve(o), Refused: !given.ByHand || given.Stranger}
 }
 
 // voteOnClose agrees unless the gateway's own reading asks for a shed. If the file does not show which question sheds, any that gateways put may.
-func (g *Gateway) voteOnClose() (string, error) {
+func (g *Gateway) voteOnClose(agree, hold string) (string, error) {
 	metered := g.sagQuestions("")
 	if len(metered) == 0 {
 		metered = slices.DeleteFunc(slices.Collect(maps.Values(g.questions)), func(q *question) bool { return q.propose == nil || q.restoring() || q.local })
 	}
-	return unlessSag(metered, "close", "hold")
+	return unlessSag(metered, agree, hold)
 }
 
 // noteProposer marks an order with who gave it.

@@ -152,15 +152,15 @@ func TestOnlyACountOfOperationsCarriesAPermitOverABriefGapOrRestart(t *testing.T
 }
 
 func TestCountOfOperationsCarriesAPermitOverALongGap(t *testing.T) {
-	wantPermitAfterALongGap(t, counted, (*bench).order)
-	wantPermitAfterALongGap(t, strings.Replace(counted, `lockout = "lockout"`, "", 1), (*bench).automatic)
+	wantPermitAfterALongGap(t, "all", (*bench).order)
+	wantPermitAfterALongGap(t, "position", (*bench).automatic) // An unread lockout leaves the close to a person.
 }
 
-func wantPermitAfterALongGap(t *testing.T, tables string, give func(b *bench, question, winner string)) {
+func wantPermitAfterALongGap(t *testing.T, dark string, give func(b *bench, question, winner string)) {
 	for moved, want := range map[bool][2]string{false: {"shut=1", ""}, true: {"", heldBack}} {
-		onBench(t, tables, func(b *bench) {
+		onBench(t, counted, func(b *bench) {
 			b.shed("trip=1")
-			b.with(func() { b.dark = "all" })
+			b.with(func() { b.dark = dark })
 			if time.Sleep(time.Minute); moved {
 				b.set("position", 0)
 				b.set("position", 1)

@@ -31,6 +31,8 @@ func protocols() map[string]func(field.Settings) (field.Device, error) {
 	}
 }
 
+type table = map[string]any
+
 // config is the file as it is written.
 type config struct {
 	Mesh      meshConfig                `toml:"mesh"`
@@ -54,10 +56,13 @@ type meshConfig struct {
 	OtherAuthorities     []string `toml:"other_authorities"`
 	VotesOnly            []string `toml:"votes_only"`
 	Operators            []string `toml:"operators"`
-	Standby              bool     `toml:"standby"`
+	Closer               string   `toml:"closer"`
+	ReliesOnVoters       bool     `toml:"relies_on_voters"`
 	WatchOnly            bool     `toml:"watch_only"`
 	ReportTo             []string `toml:"report_to"`
 	State                string   `toml:"state"`
+	// Standby is what a file of version 6 has in place of Closer.
+	Standby bool `toml:"standby"`
 }
 
 // obeyed names the authorities whose orders count.
@@ -90,14 +95,14 @@ type questionConfig struct {
 	Propose    *proposeConfig `toml:"propose"`
 	LowerBound *bool          `toml:"lower_bound"`
 	Reserve    bool           `toml:"reserve"`
-	Local      bool           `toml:"local"`
+	Local      *bool          `toml:"local"`
 	Restores   string         `toml:"restores"`
 	ByHand     bool           `toml:"by_hand"`
 	Open       []rowConfig    `toml:"open"`
 	Close      []rowConfig    `toml:"close"`
 	Set        []rowConfig    `toml:"set"`
-	// Write is of earlier releases, and is converted.
-	Write []writeConfig `toml:"write"`
+	// Write is of releases up to version 4. Only the converter reads it.
+	Write []table `toml:"write"`
 }
 
 type voteConfig struct {
@@ -115,8 +120,8 @@ type proposeConfig struct {
 }
 
 // readConfig also makes the file's paths start at its folder.
-func readConfig(path string) (c config, err error) {
-	if err := settings.Read(path, &c); err != nil {
+func readConfig(path string, text []byte) (c config, err error) {
+	if err := settings.Decode(path, text, &c); err != nil {
 		return c, err
 	}
 	resolve := func(names ...*string) {

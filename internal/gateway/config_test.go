@@ -19,7 +19,7 @@ import (
 )
 
 func load(t *testing.T, text string) (*Gateway, error) {
-	return Load(folderWith(t, text), slog.New(slog.DiscardHandler))
+	return loadWith(folderWith(t, text), slog.New(slog.DiscardHandler), nil)
 }
 
 // folderWith returns the path of a configuration, beside which lie the files that the example names.
@@ -81,7 +81,7 @@ func TestEachMistakeIsRefusedWithItsLineOrKey(t *testing.T) {
 		{"scale = 0.001", "scale = 0", "point.frequency.scale: "},
 		{"[45, 55]", "[55, 45]", "point.frequency.valid: "},
 		{"t1/oil", "+/oil", "point.oil.at: "},
-		{`point = "oil"`, `point = "Oil"`, `question.cooling.point: "Oil" is not one of ["feeder_lockout" "feeder_state" "frequency" "oil" "shed_mw"]`},
+		{`point = "oil"`, `point = "Oil"`, `question.cooling.point: "Oil" is not one of ["feeder_lockout" "feeder_operations" "feeder_state" "frequency" "oil" "shed_mw"]`},
 		{"[0, 100, 5]", "[0, 100, 7]", "question.shed.amounts: steps of 7"},
 		{`["start", "stop", "hold"]`, `["start"]`, "question.cooling.options: "},
 		{"choose = 60", "choose = 62", `question.shed.vote[1].choose: "62" is not one of`},
@@ -176,7 +176,7 @@ func TestSecondGatewayOnOneStateFolderIsRefused(t *testing.T) {
 	if err := os.MkdirAll(g.mesh.State, 0o700); err != nil {
 		t.Fatal(err)
 	}
-	first, err := actuator.Open(actuator.Config{Host: g.agent, Network: g.mesh.Network, Authority: "main", State: filepath.Join(g.mesh.State, "orders.state")})
+	first, err := actuator.Open(actuator.Config{Missed: func(actuator.Order) {}, Host: g.agent, Network: g.mesh.Network, Authority: "main", State: filepath.Join(g.mesh.State, "orders.state")})
 	if err != nil {
 		t.Fatal(err)
 	}

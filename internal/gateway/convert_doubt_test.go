@@ -88,22 +88,14 @@ func TestRowsThatOnlyLookLikeStagesAreSentOnce(t *testing.T) {
 	})
 }
 
-func TestOldFileThatOnlyObeysShedsForAProposalWhateverItsOptionIsCalled(t *testing.T) {
-	tooltest.ExpectFailure(t, "GV1", `commands "" and alarms "held_back"`)
-	onBench(t, loneRow("stage-a", ""), func(b *bench) {
-		b.automatic("breaker", "stage-a")
-		b.want(10*second, "trip=1", "")
-	})
-}
-
-func TestCheckRefusesAnOldFileOnlyIfItsShedsWouldBeHeldBack(t *testing.T) {
+func TestConverterRefusesAnOldFileOnlyIfItsShedsWouldBeHeldBack(t *testing.T) {
 	unordered := strings.NewReplacer("stage-1", "light", "stage-2", "heavy").Replace(oldStages)
 	for tables, want := range map[string]string{
 		loneRow("stage-a", ""): "closes = false", unordered: `say "up" or "down"`,
 		loneRow("stage-a", ", closes = false"): "", loneRow("trip-2", ""): "", oldStages: "",
 	} {
 		onBench(t, tables, func(b *bench) {
-			if err := b.g.Check(); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+			if err := b.g.Unshed(); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("got %v, want %q, for %s", err, want, tables)
 			}
 		})

@@ -17,15 +17,15 @@ const defaultConfirmWithin = 2 * time.Second
 
 // What a table may say in place of a point. Only the converter writes the last two.
 const (
-	nothingShows = "none"
-	ownCoil      = "coil"
-	ownOutput    = "output"
-	undeclared   = "unknown"
-	unprovedCoil = "unproved coil"
+	NothingShows = "none"
+	OwnCoil      = "coil"
+	OwnOutput    = "output"
+	Undeclared   = "unknown"
+	UnprovedCoil = "unproved coil"
 )
 
-// guessedTrip is a key of a position that only the converter writes.
-const guessedTrip = "guessed"
+// GuessedTrip is a key of a position that only the converter writes.
+const GuessedTrip = "guessed"
 
 type breakerConfig struct {
 	Device string         `toml:"device"`
@@ -39,9 +39,6 @@ type breakerConfig struct {
 	ConfirmWithin field.Duration `toml:"confirm_within"`
 	// Undecided holds what the converter leaves to the operator. A check fails until it is removed.
 	Undecided []string `toml:"undecided"`
-
-	// guessed is set if its close is an old row that may as well be a trip.
-	guessed bool
 }
 
 type commandConfig struct {
@@ -116,13 +113,12 @@ func (g *Gateway) addBreaker(name string, c breakerConfig) error {
 	o.Relayed, o.TripOnly, o.CloseOnly = first.Relayed, true, o.raise == nil
 	if o.raise != nil && o.lower != nil {
 		o.Apart = o.raise.Cells[0] != o.lower.Cells[0]
-		o.Toggles = !o.Apart && o.raise.value == o.lower.value
+		o.Toggles = !o.Apart && o.raise.held() == o.lower.held()
 	}
-	if o.lower != nil && o.lockout == nil {
-		o.needs = append(o.needs, "lockout: a breaker that can be closed needs a point that bars it, and reads 0 while it may be closed")
-	}
-	if o.operations, err = g.optionalPoint("operations", c.Operations); err != nil {
-		return err
+	if o.Counted = c.Operations != "" && (!strings.EqualFold(c.Operations, NothingShows) || g.points[c.Operations] != nil); o.Counted {
+		if o.operations, err = lookUp("operations", c.Operations, g.points); err != nil {
+			return err
+		}
 	}
 	if o.load, err = g.optionalPoint("load", c.Load); err != nil {
 		return err
@@ -151,21 +147,18 @@ func (g *Gateway) addPosition(o *output, given any) error {
 	}
 	word, _ := given.(string)
 	switch word = strings.ToLower(word); word {
-	case undeclared, unprovedCoil:
+	case Undeclared, UnprovedCoil:
 		o.Once = true
 		o.needs = append(o.needs, `position: name its status contact. Or say "coil" if its trip coil is latched, or "none" if a second trip is harmless`)
-	case ownCoil, nothingShows:
-		if o.Toggles {
-			return errors.New("one command both trips and closes it, so it needs a status contact")
-		}
+	case OwnCoil, NothingShows:
 	default:
 		return errors.New(`give its status contact, such as { point = "feeder7_state", open = 1, closed = 0 }, or "coil", or "none"`)
 	}
-	if word == ownCoil || word == unprovedCoil {
+	if word == OwnCoil || word == UnprovedCoil {
 		if o.raise == nil || o.raise.Read == nil {
 			return errors.New("it has no trip coil that can be read")
 		}
-		tripped, _ := o.raise.Held(o.raise.value) // The value has been checked.
+		tripped := o.raise.held()
 		o.Sense, o.readsItself = switchgear.Coil, true
 		o.levelOf = func(value float64) (float64, bool) { return flag(value == tripped), true }
 	}
@@ -179,7 +172,7 @@ func (g *Gateway) addContact(o *output, table map[string]any) (err error) {
 		switch key = strings.ToLower(key); {
 		case key == "point":
 			name = fmt.Sprint(given)
-		case key == guessedTrip && given == true:
+		case key == GuessedTrip && given == true:
 			o.Once = true
 			o.needs = append(o.needs, "position: its trip is only guessed to be one, and so goes once in an event. Give its old row closes = false, or remove the key guessed")
 		case (key == "open" || key == "closed") && isNumber:
@@ -244,7 +237,7 @@ func (g *Gateway) doubtContacts() {
 	}
 }
 
-// doubtRestores finds the breakers that a restore names, and can never close. In a new file a coil is the writer's own choice.
+// doubtRestores finds the breakers that a restore names, and can never close.
 // It comes last, and so also asks for all that is undecided.
 func (g *Gateway) doubtRestores() {
 	for _, o := range g.outputs {
@@ -254,33 +247,14 @@ func (g *Gateway) doubtRestores() {
 		}
 		switch {
 		case o.Level || shed == nil || shed.reserve:
-		case g.converted && o.raise == nil && !g.config.Breakers[o.name].guessed && shed.closesUnpermitted(o):
-			g.leaveUndecided(o.name, "close: no shed opens it, so question."+shed.name+" has no permit to close it. If it is a generator or a reserve feeder, give that question reserve = true")
-		case g.converted && shed.proposesToClose(o):
-			g.leaveUndecided(o.name, "close: question."+shed.name+" proposes to close it, but has no permit for that. If it is a generator or a reserve feeder, give that question reserve = true")
 		case !slices.ContainsFunc(shed.restoredBy, names):
 		case !names(shed):
 			o.needs = append(o.needs, "trip: no shed of this gateway opens it, so no restore closes it. Give one breaker both commands")
-		case g.converted && o.Sense == switchgear.Coil && !o.Once:
-			o.needs = append(o.needs, "position: name its status contact, or no restore closes it")
 		}
 		for _, doubt := range g.config.Breakers[o.name].Undecided {
 			o.needToShed(doubt + ". Once that is settled in a converted file, remove the key undecided")
 		}
 	}
-}
-
-// closesUnpermitted reports whether a question has a row for a breaker with no trip, other than an operator's close of it.
-func (q *question) closesUnpermitted(o *output) bool {
-	return slices.ContainsFunc(q.options, func(option string) bool { return q.rowFor(o, option) != nil && (!q.byHand || !q.takesBack(option)) })
-}
-
-// proposesToClose reports whether a question's own proposals are for an option that closes a breaker.
-func (q *question) proposesToClose(o *output) bool {
-	return q.propose != nil && slices.ContainsFunc(q.options, func(option string) bool {
-		row := q.rowFor(o, option)
-		return row != nil && q.depth(option) > 0 && row.levels[option] == switchgear.Closed
-	})
 }
 
 func (g *Gateway) addLevel(name string, c levelConfig) error {
@@ -299,7 +273,7 @@ func (g *Gateway) addLevel(name string, c levelConfig) error {
 	case "up":
 	case "down":
 		o.sign = -1
-	case undeclared:
+	case Undeclared:
 		o.Unsigned = true
 		o.needToShed(`sheds: say "up" or "down". Until then only operators' orders write it`)
 	default:
@@ -307,10 +281,10 @@ func (g *Gateway) addLevel(name string, c levelConfig) error {
 	}
 	o.Sense, o.levelOf = switchgear.Contact, func(value float64) (float64, bool) { return value*o.sign + 0, true }
 	switch c.ReadBack {
-	case undeclared:
+	case Undeclared:
 		o.Sense = switchgear.Blind
 		o.needs = append(o.needs, "read_back: name a point that shows it")
-	case ownOutput:
+	case OwnOutput:
 		if o.readsItself = true; o.raise.Read == nil {
 			return errors.New("read_back: this protocol cannot read an output, so name a point")
 		}
@@ -323,7 +297,8 @@ func (g *Gateway) addLevel(name string, c levelConfig) error {
 }
 
 // Needs lists what the file must add to declare its equipment, each with its key. The gateway runs without.
-func (g *Gateway) Needs() (needs []string) {
+func (g *Gateway) Needs() []string {
+	needs := slices.Clone(g.needs)
 	for _, o := range g.outputs {
 		for _, need := range o.needs {
 			needs = append(needs, o.table()+"."+need)

@@ -92,19 +92,14 @@ func TestVotersPassNoKindOfRestoreInASag(t *testing.T) {
 	})
 }
 
-func TestVoterWithADeadOilSensorPassesTheRestoreOfASag(t *testing.T) {
-	for _, dead := range []string{"none", "a"} {
-		t.Run(dead, func(t *testing.T) {
-			if dead == "a" {
-				tooltest.ExpectFailure(t, "BS1", "a is unreadable")
-			}
-			onBench(t, otherRestores+shedHead, func(b *bench) {
-				b.with(func() { b.dark = dead })
-				time.Sleep(second)
-				b.wantVoteByHand("staged", "100")
-			})
-		})
-	}
+func TestQuestionThatMayBeLocalIsRefusedByTheCheckAndHoldsRestoresWhileItsSensorIsDead(t *testing.T) {
+	onBench(t, otherRestores+shedHead, func(b *bench) {
+		b.wantRefusedFor("question.hot.local")
+		b.wantVoteByHand("staged", "100")
+		b.with(func() { b.dark = "a" })
+		time.Sleep(second)
+		b.wantVoteByHand("staged", "a is unreadable")
+	})
 }
 
 func TestDeadSensorOfALocalQuestionHoldsBackOnlyItsOwnRestore(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -31,6 +32,19 @@ func (s *story) saveStep(proposer string, open, keep []int) {
 	s.tell("saved ", o.ID, " of ", proposer, ": ", string(o.Body))
 	s.bench.save(o)
 	s.deliver()
+}
+
+// saveLater goes on with the last order, if there is one.
+func (s *story) saveLater(open, keep []int) {
+	for _, last := range slices.Backward(s.saved) {
+		if actionOf(last) != noAction {
+			o := s.stepAfter(last, open, keep)
+			s.tell("saved ", o.ID, ": ", string(o.Body))
+			s.bench.save(o)
+			s.deliver()
+			return
+		}
+	}
 }
 
 // saveCrossing has another dispatcher's host carry on the last order in the slot after a new one. The new one's tally may reach nobody unasked.
@@ -91,10 +105,15 @@ func (s *story) turn() {
 		s.saveAs("dispatcher", 2)
 	}
 	for _, parts := range [][2][]int{{{ours}, nil}, {{theirs}, {ours}}, {nil, {theirs}}, {nil, {theirs}}} {
-		s.disturb()
-		if s.crosses && s.random.IntN(3) == 0 {
+		if s.disturb(); s.directs {
+			s.direct()
+		}
+		switch {
+		case s.crosses && s.random.IntN(3) == 0:
 			s.saveCrossing(parts[0], parts[1])
-		} else {
+		case s.directs && s.random.IntN(2) == 0:
+			s.saveLater(parts[0], parts[1])
+		default:
 			s.saveStep("chief", parts[0], parts[1])
 		}
 		time.Sleep(time.Duration(150+s.random.IntN(5000)) * time.Millisecond)
@@ -109,11 +128,12 @@ func (s *story) rotationRules(at *site, place int, trip bool) map[string]bool {
 		"though the feeder is exempt":               trip && s.exempt,
 	}
 	known := slices.DeleteFunc(slices.Clone(s.saved), func(n *verify.Outcome) bool { return n != o && time.Since(n.Opened) <= justNow })
+	maps.Copy(rules, s.directiveRules(at, known, o, trip))
 	var hold *verify.Outcome
 	for _, n := range known {
 		if action := actionOf(n); action == step.Trip {
 			hold = n
-		} else if action == step.Release || (n.Proposer == "dispatcher" && n.Winner == "close") {
+		} else if action == step.Release || (n.Proposer == "dispatcher" && n.Winner == "close") || verbOf(n) == step.Close {
 			hold = nil
 		}
 	}
@@ -142,7 +162,9 @@ func (s *story) rotationRules(at *site, place int, trip bool) map[string]bool {
 // endRotation ends all faults and all sheds. The feeder must then be closed or page, and a new turn must take.
 func (s *story) endRotation() {
 	s.setSag(false)
-	s.endFaults()
+	if s.endFaults(); s.directs {
+		s.endDirectives()
+	}
 	s.saveAs("dispatcher", 1)
 	s.saveStep("chief", nil, nil)
 	time.Sleep(2 * step.ValidFor)
@@ -153,10 +175,13 @@ func (s *story) endRotation() {
 			}
 		})
 	}
-	if s.byMesh && !s.paged() {
+	if s.byMesh && !s.paged() && !s.openedByName(s.saved) {
 		wantOpen(false, "the feeder is forgotten")
 	}
-	s.byHand(0)
+	if s.byHand(0); s.directs {
+		time.Sleep(15 * second)
+		s.carryWords()
+	}
 	s.saveStep("chief", []int{ours}, nil)
 	time.Sleep(3 * second)
 	wantOpen(!s.exempt, "with all faults ended, a step did not switch as the table says")

@@ -47,6 +47,8 @@ type story struct {
 	stopsCleanly bool
 	// crosses has two dispatchers' hosts propose at once.
 	crosses bool
+	// directs has directives drawn too.
+	directs bool
 	// given counts the saved orders that each gateway has been given, and lags holds those that get none unless they ask.
 	given map[*site]int
 	lags  map[*site]bool
@@ -318,7 +320,9 @@ func (j *judge) excuse(at *site, twin bool) string {
 	return ""
 }
 
-func sheds(o *verify.Outcome) bool { return string(o.Body) == "shed" || actionOf(o) == step.Trip }
+func sheds(o *verify.Outcome) bool {
+	return string(o.Body) == "shed" || actionOf(o) == step.Trip || verbOf(o) == step.Open
+}
 
 // witness judges a command.
 func (s *story) witness(at *site, point string, c field.Command) {
@@ -333,7 +337,7 @@ func (s *story) witness(at *site, point string, c field.Command) {
 	maps.Copy(rules, s.rotationRules(at, place, trip))
 	if trip {
 		informed := !at.cutOff && time.Since(s.cutAt[at]) > 3*second
-		rules["after an operator's newer restore"] = informed && !step.Is(o.Body) && newer(func(n *verify.Outcome) bool { return !sheds(n) && n.Proposer == "dispatcher" })
+		rules["after an operator's newer restore"] = informed && !step.Is(o.Body) && verbOf(o) == "" && newer(func(n *verify.Outcome) bool { return !sheds(n) && n.Proposer == "dispatcher" })
 		rules["twice in one event, though the file does not say that it may"] = s.once && s.tripped[s.events[o.ID]]
 		s.trips[at], s.tripped[s.events[o.ID]] = append(s.trips[at], time.Now()), true
 		if s.counts["trips"]++; !isOpen && !at.lost {
@@ -342,7 +346,7 @@ func (s *story) witness(at *site, point string, c field.Command) {
 	} else {
 		restore, held := string(o.Body) == "restore" || step.Is(o.Body), false
 		for _, earlier := range before {
-			if earlier.Proposer == "dispatcher" {
+			if earlier.Proposer == "dispatcher" || verbOf(earlier) == step.Close {
 				held = sheds(earlier)
 			}
 		}
@@ -355,8 +359,8 @@ func (s *story) witness(at *site, point string, c field.Command) {
 		rules["for a restore, with no status contact"] = restore && !s.contact
 		rules["twice for one order"] = s.closed[o.ID]
 		rules["from a standby on another machine"] = at == s.remote
-		rules["after a newer order to shed"] = newer(func(n *verify.Outcome) bool { return sheds(n) && (!s.exempt || !step.Is(n.Body)) })
-		rules["by hand, of an agent that is no operator"] = o.Proposer != "dispatcher" && !step.Is(o.Body) && (!automatic(o.ID) || !restore)
+		rules["after a newer order to shed"] = newer(func(n *verify.Outcome) bool { return sheds(n) && (!s.exempt || n.Proposer != "chief") })
+		rules["by hand, of an agent that is no operator"] = o.Proposer != "dispatcher" && !step.Is(o.Body) && verbOf(o) == "" && (!automatic(o.ID) || !restore)
 		rules["for gateways, though an operator has shed"] = (automatic(o.ID) || step.Is(o.Body)) && held
 		rules["though it has been locked out"] = slices.ContainsFunc(s.lockedOut, func(when map[*site]time.Time) bool { return when[at].After(o.Opened) })
 		if s.closed[o.ID] = true; !at.lost {

@@ -69,7 +69,13 @@ func (g *Gateway) eventOf(subject string) (e event) {
 // It needs the gateway's lock.
 func (g *Gateway) notePutBack(q *question, given *order) {
 	closes := (q.namesBreaker && given.ByHand) || (given.Authority != g.mesh.Authority && !given.Stranger && q.takesBack(given.Winner))
-	if closes && given.Opened.After(g.putBack) && !g.meshClocks().Early(&given.Order) {
+	if closes {
+		g.noteClose(given)
+	}
+}
+
+func (g *Gateway) noteClose(given *order) {
+	if given.Opened.After(g.putBack) && !g.meshClocks().Early(&given.Order) {
 		g.putBack = given.Opened
 	}
 }
@@ -189,7 +195,7 @@ func (g *Gateway) needOf(q *question) need {
 	e, now := g.eventOf(q.subject), g.meshClocks()
 	n, lasts := need{depth: 1 + q.depth(option), level: e.level}, e.lasts(q, now.Own)
 	switch {
-	case option == "":
+	case option == "", q.restoring() && g.feeders[g.mesh.Authority].StandsDown():
 		return need{}
 	case lasts && q.depth(option) > min(q.depth(e.level.Winner), e.sure):
 		return n
@@ -201,14 +207,14 @@ func (g *Gateway) needOf(q *question) need {
 		return n
 	case now.Left(&e.newest.Order) == 0 && !q.watchedSince(e.newest): // It may have missed the calm between two events.
 		return n
+	case e.newest.pleaded:
+		return n
 	}
-	for _, row := range q.switches {
-		if o := row.output; q.rowFor(o, option) == row && (o.WantsAgain(q.name, g.view(o)) != nil) {
-			if q.restoring() && o.Permit != nil {
-				n.news = o.Permit.Shed
-			}
-			return n
+	if o := g.unfinished(q, option); o != nil {
+		if q.restoring() && o.Permit != nil {
+			n.news = o.Permit.Shed
 		}
+		return n
 	}
 	return need{}
 }

@@ -117,10 +117,28 @@ func (g *Gateway) becomeCloser(cells []string) error {
 	return nil
 }
 
+// standsBy reports whether the file is known to name another gateway as the closer. It needs the gateway's lock once that runs.
+func (g *Gateway) standsBy() bool {
+	otherAgent := g.mesh.Closer != "" && g.state.Agent != "" && g.mesh.Closer != g.state.Agent
+	return g.mesh.Standby || otherAgent
+}
+
+// stepBack leaves the outputs to their closer, once the gateway has learned that it is another. It needs the gateway's lock.
+func (g *Gateway) stepBack() {
+	g.log.Warn("this gateway stands by, and closes nothing", "agent", g.state.Agent, "closer", g.mesh.Closer)
+	g.machine.release()
+	for _, o := range g.outputs {
+		o.standby = true
+	}
+}
+
 // excludeOthers refuses an output that another gateway on this machine writes for other authorities: neither would know which order is newer.
 func (g *Gateway) excludeOthers() error {
+	if g.standsBy() {
+		g.stepBack()
+	}
 	for _, o := range g.outputs {
-		if o.standby = g.mesh.Standby; o.standby || g.mesh.WatchOnly {
+		if o.standby || g.mesh.WatchOnly {
 			continue
 		}
 		if err := g.becomeCloser(o.cells()); errors.Is(err, errStandby) {
@@ -140,7 +158,7 @@ func (g *Gateway) takeOver(o *output) {
 	if o.standby && o.mayBeAPulse() {
 		g.machine.hold(standbyClaim, o.raise.Cells[0])
 	}
-	if o.standby && !g.mesh.Standby && g.becomeCloser(o.cells()) == nil {
+	if o.standby && !g.standsBy() && g.becomeCloser(o.cells()) == nil {
 		o.standby, o.since, o.Recorded = false, time.Now(), time.Time{}
 		g.log.Info("output is taken over", "output", o.name)
 	}

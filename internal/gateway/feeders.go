@@ -19,11 +19,12 @@ var tuning = []string{
 	"max_age", "valid", "confirm_within",
 }
 
-// feeders is one authority's signed feeder table, and its dispatchers' steps. The gateway's lock guards it.
+// feeders is one authority's signed feeder table, and its dispatchers' steps and directives. The gateway's lock guards it.
 type feeders struct {
 	// table is nil until the manifests have been read, and the gateway knows its name.
 	table  *step.Table
 	ledger step.Ledger
+	directives
 	// refusal is why the table forbids the newest saved step that it does.
 	refusedSlot uint64
 	refusal     error
@@ -55,6 +56,7 @@ func (g *Gateway) followTables() {
 	if !changed {
 		return
 	}
+	g.doubtCloser()
 	g.differs = nil
 	for _, o := range g.outputs {
 		o.feeder = feeder{}
@@ -83,7 +85,7 @@ func (g *Gateway) matchFeeder(f *feeders, at int) (differs []string) {
 	row, wanted := f.table.Feeder(at), f.table.Equipment(g.state.Agent, []int{at})
 	for kind, tables := range map[string]map[string]step.Keys{"device": wanted.Devices, "point": wanted.Points, "breaker": wanted.Breakers} {
 		for name, keys := range tables {
-			if differing := differingKeys(within(g.file, kind)[name], keys); differing != "" {
+			if differing := differingKeys(g.tablesOf(kind)[name], keys); differing != "" {
 				differs = append(differs, fmt.Sprintf("%s.%s: %s", kind, name, differing))
 			}
 		}
@@ -108,10 +110,20 @@ func (g *Gateway) matchFeeder(f *feeders, at int) (differs []string) {
 	if mw := step.StageMW(row); mw > 0 && !g.questions["shed"].opensFrom(o, mw) {
 		differs = append(differs, fmt.Sprintf("question.shed: it must open %q from %v MW", o.name, mw))
 	}
-	if standby := f.table.Gateways(at)[0] != g.state.Agent; standby != g.mesh.Standby {
-		differs = append(differs, fmt.Sprintf("mesh.standby: it must be %t", standby))
+	if first := f.table.Gateways(at)[0]; (first != g.state.Agent) != g.standsBy() {
+		differs = append(differs, fmt.Sprintf("mesh.closer: it must be %q", first))
 	}
 	return differs
+}
+
+// tablesOf returns the file's tables of one kind, however that is spelled.
+func (g *Gateway) tablesOf(kind string) table {
+	for key, value := range g.file {
+		if found, is := value.(table); is && strings.EqualFold(key, kind) {
+			return found
+		}
+	}
+	return nil
 }
 
 // opensFrom reports whether a question opens a breaker for just the amounts that reach a stage. It may be nil.
@@ -139,7 +151,8 @@ func differingKeys(given any, wanted step.Keys) string {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(has)) {
-		if wanted[key] == nil && !slices.Contains(tuning, key) {
+		waived := key == "operations" && strings.EqualFold(fmt.Sprint(has[key]), NothingShows)
+		if wanted[key] == nil && !waived && !slices.Contains(tuning, key) {
 			return key + " must be left out"
 		}
 	}
@@ -150,18 +163,18 @@ func differingKeys(given any, wanted step.Keys) string {
 func (g *Gateway) unsigned(o *output, t *switchgear.Task) string {
 	trips := t.To > o.Rest
 	switch {
-	case t.Step && (o.raise == nil || (!trips && o.lower == nil)):
+	case t.Dispatched() && (o.raise == nil || (!trips && o.lower == nil)):
 		return "the file has no such command for it"
-	case o.feeder.of == nil && t.Step && trips && g.hasTable(t.Authority):
+	case o.feeder.of == nil && t.Dispatched() && trips && g.hasTable(t.Authority):
 		return "the feeder table has no such feeder for this gateway"
 	case o.feeder.of == nil:
 		return ""
 	}
 	table := o.feeder.of.table
 	switch row := table.Feeder(o.feeder.at); {
-	case trips && t.Step && !row.Ordered, trips && !t.Step && !row.UnderFrequency:
+	case trips && t.Dispatched() && !row.Ordered, trips && !t.Dispatched() && !row.UnderFrequency:
 		return "by the feeder table it is " + row.Use()
-	case trips && t.Step && o.feeder.miswired != "":
+	case (t.Directive || trips && t.Step) && o.feeder.miswired != "":
 		return "the file differs from the feeder table in " + o.feeder.miswired
 	case !trips && !o.standby && table.Gateways(o.feeder.at)[0] != g.state.Agent:
 		return "by the feeder table another gateway closes it"

@@ -25,9 +25,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/force"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 	"github.com/quarantine-mesh/qmesh/internal/settings"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
-	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // refusedPause is how long the gateway waits after its host has refused to show motions, or a device has failed to start.
@@ -39,6 +39,8 @@ type Gateway struct {
 	mesh  meshConfig
 	conn  *client.Conn
 	agent *client.Agent
+	// notary signs its words.
+	notary qmeshv1connect.DispatchServiceClient
 	// caller differs between gateways, and stays the same across restarts.
 	caller string
 	// viewer is nil without the viewer's credential.
@@ -53,26 +55,32 @@ type Gateway struct {
 	// authorities are those that it votes in and obeys. It proposes to the first.
 	authorities []string
 
-	// config is the file, with the rows of earlier releases converted. converted is set if it had any.
-	config    config
-	converted bool
+	config config
 	// file is the same as it is written.
 	file table
 	// unsound is what Check refuses, and Run only logs.
 	unsound error
+	// needs says what the file must add, beside what its outputs need.
+	needs   []string
 	machine machine
 	disk    *disk
 
-	// mu guards the next five, and what the outputs and the questions say it does.
+	// mu guards the rest of this group, and what the outputs and the questions say it does.
 	mu    sync.Mutex
 	state state
 	// feeders is by authority, and differs says how the file differs from their tables.
 	feeders map[string]*feeders
 	differs []string
+	// closerUnknown is set while the file's closer is no agent of the newest manifest.
+	closerUnknown bool
 	// putBack is the date of the newest close outside the events, after which no earlier shed is whole.
 	putBack time.Time
-	// newSteps have been verified, and not entered yet.
+	// halt is what the stand-downs say, and directed is set from a new directive until its stamp is written.
+	halt     switchgear.Halt
+	directed bool
+	// newSteps and newNamed have been verified, and not entered yet.
 	newSteps []savedStep
+	newNamed []savedDirective
 	// rollCalled is set while a dispatcher's host waits for a report.
 	rollCalled bool
 	answers    map[string]answer
@@ -96,12 +104,48 @@ type Gateway struct {
 	hostLost, diskLost bool
 }
 
-// Load reads and checks a configuration. It looks up the host names of outputs, and connects to no device and writes nothing.
-// Each line of its error names the file, and a line or a key.
-func Load(path string, log *slog.Logger) (*Gateway, error) { return loadWith(path, log, protocols()) }
+// File is a configuration. The paths in its Text start at the folder of Path.
+type File struct {
+	Path      string
+	Text      []byte
+	protocols func() map[string]func(field.Settings) (field.Device, error)
+}
 
-func loadWith(path string, log *slog.Logger, known map[string]func(field.Settings) (field.Device, error)) (*Gateway, error) {
-	c, err := readConfig(path)
+// Read returns a configuration, unchecked.
+func Read(path string) (File, error) {
+	text, err := settings.ReadText(path)
+	return File{path, text, protocols}, err
+}
+
+// Load reads and checks a configuration.
+func Load(path string, log *slog.Logger) (*Gateway, error) {
+	f, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	return f.Load(log)
+}
+
+// Load checks a configuration. It looks up the host names of outputs, and connects to no device and writes nothing.
+// Each line of its error names the file, and a line or a key.
+func (f File) Load(log *slog.Logger) (*Gateway, error) {
+	g, err := f.loadQuestions(log)
+	if err != nil {
+		return nil, err
+	}
+	if err = g.addOutputs(); err == nil {
+		err = g.addSwitching()
+	}
+	if err != nil {
+		return nil, under(f.Path+": ", err)
+	}
+	return g, nil
+}
+
+// loadQuestions is the part of Load that comes before the outputs.
+func (f File) loadQuestions(log *slog.Logger) (*Gateway, error) {
+	path, known := f.Path, f.protocols()
+	c, err := readConfig(path, f.Text)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +158,7 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 	for _, authority := range g.authorities {
 		g.feeders[authority] = new(feeders)
 	}
-	if err := settings.Read(path, &g.file); err != nil {
+	if err := settings.Decode(path, f.Text, &g.file); err != nil {
 		return nil, err
 	}
 	// The other tables refer to these, and would only repeat their errors.
@@ -126,7 +170,7 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 		}
 		return err
 	}))
-	for _, step := range []func() error{g.doubtAddresses, g.addQuestions, g.convert, g.addOutputs, g.addSwitching} {
+	for _, step := range []func() error{g.doubtAddresses, g.addQuestions} {
 		if err == nil {
 			err = step()
 		}
@@ -154,6 +198,7 @@ func (g *Gateway) addSwitching() error {
 		g.measureLevels()
 		g.doubtContacts()
 		g.doubtRestores()
+		g.findGuards()
 		g.gatherLockouts()
 	}
 	return err
@@ -180,6 +225,7 @@ func (g *Gateway) connect() (err error) {
 	}
 	credential, err := readCredential(g.mesh.CredentialFile)
 	g.agent = g.conn.Agent(credential)
+	g.notary = client.Service(g.conn, credential, qmeshv1connect.NewDispatchServiceClient)
 	// Either only helps to tell apart the gateways of one agent.
 	computer, _ := os.Hostname()
 	folder, _ := filepath.Abs(g.mesh.State)
@@ -200,19 +246,20 @@ func (g *Gateway) tolerate(table string, err error) error {
 	return err
 }
 
-// Check returns what is wrong with a file that still runs. Only one of an earlier release may leave equipment undeclared, as far as it still sheds.
+// Check returns what is wrong with a file that still runs.
 func (g *Gateway) Check() error {
-	if needs := g.Needs(); len(needs) > 0 && !g.converted {
+	if needs := g.Needs(); len(needs) > 0 {
 		return errors.Join(g.unsound, errors.New(strings.Join(needs, "\n")))
 	}
-	var unshed error
+	return g.unsound
+}
+
+// Unshed returns the part of that for which gateways' proposals to shed are held back.
+func (g *Gateway) Unshed() (unshed error) {
 	for _, o := range g.outputs {
 		unshed = errors.Join(unshed, o.unshed)
 	}
-	if unshed != nil {
-		unshed = fmt.Errorf("this release would hold back proposals that the last obeyed, so add these before you upgrade:\n%w", unshed)
-	}
-	return errors.Join(g.unsound, unshed)
+	return unshed
 }
 
 // Summary counts what the configuration holds.
@@ -226,10 +273,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	defer g.conn.Close()
 	g.complain(ctx, "the state's folder cannot be made", g.disk.makeFolder())
 	g.start()
-	var earlier func([]*verify.Outcome)
-	if g.needsPast() {
-		earlier = g.recall
-	}
 	var actuators []*actuator.Actuator
 	for i, authority := range g.authorities {
 		file := "orders.state"
@@ -239,7 +282,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 		config := actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Unconfirmed: g.takeUnconfirmed, Stray: g.noteStray, Missed: func(actuator.Order) {},
-			Earlier: earlier, LostSeen: g.lacksPast(), CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
+			Earlier: g.recall, LostSeen: g.lacksPast() || g.feeders[authority].Lacks,
+			CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
 		}
 		obeys := !g.mesh.onlyVotesIn(authority)
 		if f := g.feeders[authority]; !obeys { // Only its own steps wait for it.
@@ -271,6 +315,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	tasks := append(g.tasks(func(ctx context.Context, q *question) error { return g.ask(ctx, g.agent, q) }), g.vote, g.showHealth, g.feedWatchdog)
 	tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "reporting", g.mailReports) })
+	tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "the exchange of unfinished sheds", g.exchangePleas) })
 	if g.metrics != "" {
 		tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "the metrics server", g.serveMetrics) })
 	}
@@ -282,7 +327,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		})
 	}
 	for _, orders := range actuators { // Each order has been entered by the time that it is handed over.
-		group.Go(func() error { return orders.Run(running, func(context.Context, actuator.Order) error { return nil }) })
+		group.Go(func() error { return orders.Run(running, nil) })
 	}
 	err := group.Wait()
 	if errors.Is(context.Cause(running), context.Cause(ctx)) {
@@ -296,6 +341,9 @@ func (g *Gateway) tasks(ask func(context.Context, *question) error) []func(conte
 	tasks := []func(context.Context){g.observe, func(ctx context.Context) { g.disk.keep(ctx, g.snapshot) }}
 	if g.needsPast() {
 		tasks = append(tasks, g.readPast)
+	}
+	for _, authority := range g.mesh.obeyed() {
+		tasks = append(tasks, func(ctx context.Context) { g.readBoard(ctx, authority) })
 	}
 	for name, device := range g.devices {
 		tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "device "+name, device.Run) })

@@ -30,7 +30,7 @@ const (
 
 // The names of the health points. The second kind comes from the host's status, which needs the viewer's credential.
 var (
-	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", "bad_links", "bad_disk", "needs_settings", "holds", "differs", "watch_only", "handover_waits", missed, mismatched, conflicting, heldBack, unconfirmed}
+	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", "bad_links", "bad_disk", "needs_settings", "holds", "differs", "watch_only", "handover_waits", "stands_down", "unsure", missed, mismatched, conflicting, heldBack, unconfirmed}
 	viewerHealth = []string{"ready", "quorum", "links_up", "spare_hosts", "quarantined", "suspect"}
 )
 
@@ -94,7 +94,7 @@ func (g *Gateway) hostHealth(ctx context.Context) map[string]float64 {
 	err = cmp.Or(g.noteTrouble(), err)
 	var answer *connect.Response[qmeshv1.StatusResponse]
 	if err == nil && g.viewer != nil {
-		answer, err = g.viewer.Status(brief, connect.NewRequest(&qmeshv1.StatusRequest{Rounds: 1}))
+		answer, err = g.viewer.Status(brief, connect.NewRequest(&qmeshv1.StatusRequest{Rounds: 1, Near: true}))
 	}
 	if !g.reached(ctx, err) {
 		return map[string]float64{"host_up": 0, "ready": 0, "quorum": 0, "links_up": 0}

@@ -13,7 +13,7 @@ import (
 
 func TestWaitingReserveIsBarredByAnotherCountAndByNoMereHint(t *testing.T) {
 	for count, closes := range map[float64]int{1: 1, 3: 0} {
-		onBench(t, strings.Replace(reserve, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+		onBench(t, strings.Replace(reserve, `operations = "none"`, counterKey, 1), func(b *bench) {
 			b.set("position", 1)
 			b.with(func() { b.dark = "all" })
 			time.Sleep(second)
@@ -24,18 +24,6 @@ func TestWaitingReserveIsBarredByAnotherCountAndByNoMereHint(t *testing.T) {
 			if time.Sleep(5 * second); len(b.sent()) != closes {
 				t.Errorf("with a count of %v it has sent %q", count, b.sent())
 			}
-		})
-	}
-}
-
-func TestNoHintEndsTheDoubtAboutAPulse(t *testing.T) {
-	for _, was := range []*float64{nil, new(0.0)} {
-		onBench(t, toggling, func(b *bench) {
-			b.with(func() { b.stuck = true })
-			b.automatic("shed", "30")
-			b.want(5*second, "trip=1", missed)
-			b.hint("position", field.Sample{Was: was})
-			b.want(10*second, "", missed)
 		})
 	}
 }
@@ -63,7 +51,7 @@ func TestBounceOfAContactIsInNoReportOrAlarm(t *testing.T) {
 
 func TestRestartForgetsNoLockoutThatBarsARotation(t *testing.T) {
 	for lockout, closes := range map[float64]int{0: 1, 1: 0} {
-		onBench(t, `point."feeder/operations" = { device = "cabinet", at = "count" }`+tabled+`operations = "feeder/operations"`, func(b *bench) {
+		onBench(t, withTabledCounter(tabled), func(b *bench) {
 			b.sign(func(f *manifest.Feeder) {
 				f.Points = append(f.Points, manifest.Point{Key: "operations", Value: "count"})
 			})
@@ -108,15 +96,6 @@ func TestOldRowOfAReservesQuestionIsNotTakenForATrip(t *testing.T) {
 			b.want(20*second, "trip=1", missed)
 		})
 	}
-}
-
-func TestToggleIsShedByAnOrderThatCameWhileItsGatewayWasShutDown(t *testing.T) {
-	onBench(t, toggling, func(b *bench) {
-		b.shutDown()
-		b.save(b.outcome("", "shed", "30"))
-		b.restart(second)
-		b.want(10*second, "trip=1", "")
-	})
 }
 
 func TestBounceThatOnePollCatchesEndsNoPermitIfTheNextComesInTime(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	// Before a command, the authorities are asked for a newer order. An urgent trip waits for the answer for shedWait, or for startWait
 	// after a start, and then goes without. Any other command never does, and asks again after closeWait.
 	shedWait, startWait, closeWait = 400 * time.Millisecond, 2 * time.Second, 10 * time.Second
+	// renewWait is the longest that such a command holds its device's line for a new answer. Polls wait meanwhile, and it needs fresh ones.
+	renewWait = 1500 * time.Millisecond
 	// justNow is how old that answer may be when the command leaves.
 	justNow = time.Second
 )
@@ -111,8 +113,11 @@ type attempt struct {
 	*Gateway
 	switchgear.Command
 	o *output
-	// asked is when the authorities last answered, or a trip stopped waiting for them.
+	// asked is when the authorities last answered, or a trip stopped waiting for them. took is how long that was in coming.
 	asked time.Time
+	took  time.Duration
+	// haltable is set if a stand-down would stop it.
+	haltable bool
 }
 
 // send makes an attempt if one is called for, and reports whether it was.
@@ -132,6 +137,7 @@ func (g *Gateway) send(ctx context.Context, o *output) (due bool) {
 		if wait = min(wait, v.Left(a.Order)/2); !a.Urgent {
 			wait = closeWait
 		}
+		a.haltable = o.Haltable(a.Task, v)
 		o.attempt, o.abort, o.busyUntil = &a.Command, abort, time.Now().Add(hungAfter)
 	})
 	if due {
@@ -141,6 +147,11 @@ func (g *Gateway) send(ctx context.Context, o *output) (due bool) {
 }
 
 func (a *attempt) run(ctx context.Context, wait time.Duration) error {
+	if a.haltable && !a.Urgent {
+		if err := a.catchUp(ctx, a.News, wait); err != nil {
+			return field.NotSent(fmt.Errorf("%w: %w", errNoNews, err))
+		}
+	}
 	if err := a.ask(ctx, wait); err != nil {
 		return err
 	}
@@ -160,7 +171,7 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 		}
 	}
 	command := field.Command{
-		Value: value, Order: a.ID, Expires: expires, Closes: a.Closes || a.o.Toggles, Repeats: repeats,
+		Value: value, Order: a.ID, Expires: expires, Closes: a.Closes, Repeats: repeats,
 		Sending: func(peer string) error { return a.leave(ctx, to, peer) },
 		Left: func() (left time.Duration) {
 			a.locked(func() { left = a.clocks().Left(a.Order) })
@@ -175,8 +186,9 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 
 // ask has newer orders entered.
 func (a *attempt) ask(ctx context.Context, wait time.Duration) error {
-	err := a.askForNewer(ctx, a.News, wait)
-	if a.asked = time.Now(); err != nil && !a.Urgent {
+	began := time.Now()
+	err := a.askSigned(ctx, a.News, wait, a.Closes)
+	if a.asked, a.took = time.Now(), time.Since(began); err != nil && !a.Urgent {
 		return field.NotSent(fmt.Errorf("%w: %w", errNoNews, err))
 	}
 	if a.Urgent && ctx.Err() == nil {
@@ -201,7 +213,11 @@ func (a *attempt) refresh(ctx context.Context, wait time.Duration) error {
 
 // leave is the last step before the first byte. The device may have been slow, or the gateway paused, so it looks at everything again.
 func (a *attempt) leave(ctx context.Context, to *command, peer string) error {
-	err := errors.Join(a.mayCommand(a.o, to, peer), a.refresh(ctx, shedWait))
+	wait := shedWait
+	if !a.Urgent { // Distant voters never answer so soon.
+		wait = min(shedWait+a.took, renewWait)
+	}
+	err := errors.Join(a.mayCommand(a.o, to, peer), a.refresh(ctx, wait))
 	a.locked(func() {
 		a.age()
 		v := a.view(a.o)

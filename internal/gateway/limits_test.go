@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
-	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -34,26 +32,13 @@ func TestRestoreLeavesAStuckBreakerThatACrewOpenedJustAfterTheTrip(t *testing.T)
 	openStuckBreakerByHand(t, second)
 }
 
-func closeFromTwoMachines(t *testing.T, addSecond func(*bench)) {
+func TestStandbyOnAnotherMachineSendsNoSecondClose(t *testing.T) {
 	onBench(t, declared, func(b *bench) {
-		addSecond(b)
+		b.addRemote(declared)
 		b.set("position", 1)
 		b.with(func() { b.stuck = true })
 		b.closeByHand("feeder")
 		b.want(5*second, "shut=1", missed)
-	})
-}
-
-func TestStandbyOnAnotherMachineSendsNoSecondClose(t *testing.T) {
-	closeFromTwoMachines(t, func(b *bench) { b.addRemote(declared) })
-}
-
-func TestGatewayOnAnotherMachineSendsNoSecondCloseThoughItIsNotCalledAStandby(t *testing.T) {
-	tooltest.ExpectFailure(t, "K5", `commands "shut=1 shut=1"`)
-	closeFromTwoMachines(t, func(b *bench) {
-		other := b.addSite(stationTables + declared)
-		other.g.locked(func() { other.g.machine = &site{bench: &bench{locks: map[string]*site{}}, booted: other.booted} })
-		time.Sleep(second)
 	})
 }
 
@@ -87,52 +72,8 @@ func TestCounterShowsACloseAndAnOpeningBetweenTwoPolls(t *testing.T) {
 	switchBetweenTwoPolls(t, counted)
 }
 
-func TestCloseAndOpeningBetweenTwoPollsEndAPermitThatHasNoCounter(t *testing.T) {
-	tooltest.ExpectFailure(t, "GW6", `commands "shut=1"`)
-	switchBetweenTwoPolls(t, declared)
-}
-
-var toggling = strings.Replace(declared, `"shut"`, `"trip"`, 1)
-
-func shedAgainAfterAFailedPulse(t *testing.T, failure error) {
-	onBench(t, toggling, func(b *bench) {
-		b.with(func() { b.lost, b.answer = true, failure })
-		b.automatic("shed", "30")
-		time.Sleep(time.Minute)
-		b.with(func() { b.lost, b.answer = false, nil })
-		b.order("shed", "30")
-		b.want(5*second, "trip=1", "")
-	})
-}
-
-func TestToggleIsShedAfterAPulseThatNeverLeft(t *testing.T) {
-	shedAgainAfterAFailedPulse(t, field.ErrNotSent)
-}
-
-func TestToggleIsShedAfterAPulseThatWasLost(t *testing.T) {
-	tooltest.ExpectFailure(t, "BS3", `commands "" and alarms "missed"`)
-	shedAgainAfterAFailedPulse(t, errSilent)
-}
-
-func shedAgainBehindAStuckContact(t *testing.T, between func(*bench)) {
-	onBench(t, toggling, func(b *bench) {
-		b.with(func() { b.stuck = true })
-		b.automatic("shed", "30")
-		b.want(time.Minute, "trip=1", missed)
-		between(b)
-		time.Sleep(time.Minute)
-		b.automatic("shed", "30")
-		b.want(5*second, "", missed)
-	})
-}
-
-func TestToggleWithAStuckContactGetsNoSecondPulseAfterARestart(t *testing.T) {
-	shedAgainBehindAStuckContact(t, func(b *bench) { b.restart(second) })
-}
-
-func TestToggleWithAStuckContactGetsNoSecondPulseFromANewDisk(t *testing.T) {
-	tooltest.ExpectFailure(t, "BS4", `commands "trip=1"`)
-	shedAgainBehindAStuckContact(t, func(b *bench) { b.replace() })
+func TestNoRestoreFollowsACloseAndAnOpeningBetweenTwoPollsIfTheFileNamesNoCounter(t *testing.T) {
+	switchBetweenTwoPolls(t, without(counted, counterKey))
 }
 
 // lockOutDuringAFreeze has a close stand still for 4 s, in one of its two packets.

@@ -4,7 +4,7 @@ import "testing"
 
 // The restore reads another point, so only the local question's own reading can hold it back.
 const hotOil = `
-	breaker.feeder = { device = "rtu", trip = { at = "trip", value = 1 }, close = { at = "shut", value = 1 }, lockout = "lockout", ` + contactKey + ` }
+	breaker.feeder = { device = "rtu", trip = { at = "trip", value = 1 }, close = { at = "shut", value = 1 }, lockout = "lockout", operations = "none", ` + contactKey + ` }
 	[question.hot]
 	local = true
 	point = "a"

@@ -112,8 +112,7 @@ func TestLaterStepClosesNothingThatWasLockedOutSinceItsOrderWasGiven(t *testing.
 
 func TestLockoutThatWasSetOrUnreadSinceTheShedLeavesTheCloseToAPerson(t *testing.T) {
 	tooltest.Slow(t)
-	tables := `point."feeder/operations" = { device = "cabinet", at = "count" }` +
-		strings.Replace(dualUse, "[breaker.feeder]", "[breaker.feeder]\noperations = 'feeder/operations'", 1)
+	tables := withTabledCounter(dualUse)
 	for name, c := range map[string]struct {
 		meanwhile func(*bench)
 		bars      bool

@@ -21,8 +21,8 @@ import (
 // runOn runs a whole gateway for a real host's agent, at a substation of its own. If full is set, no state can be saved.
 func runOn(t *testing.T, mesh *hosttest.Mesh, agent string, full bool, moreKeys ...string) *bench {
 	b := &bench{t: t, values: map[string]float64{"frequency": 50}, locks: map[string]*site{}}
-	head := fmt.Sprintf(`mesh = { api = "unix:%s", credential_file = "agent.credential", authority = "main", state = "state", network = "%s" %s }`,
-		mesh.Socket(agent), mesh.Chain.Latest().NetworkID(), strings.Join(append([]string{""}, moreKeys...), ", "))
+	head := fmt.Sprintf(`mesh = { api = "unix:%s", credential_file = "agent.credential", authority = "main", state = "state", closer = %q, network = "%s" %s }`,
+		mesh.Socket(agent), agent, mesh.Chain.Latest().NetworkID(), strings.Join(append([]string{""}, moreKeys...), ", "))
 	b.site = &site{bench: b, booted: time.Now(), path: folderWith(t, strings.Replace(stationTables, meshTable, head, 1)+counted)}
 	_, credential := mesh.Dial(agent)
 	tooltest.Must(0, os.WriteFile(filepath.Join(filepath.Dir(b.path), "agent.credential"), []byte(credential), 0o600))

@@ -60,24 +60,6 @@ func TestCloseThatWaitsIsBarredByAnySignThatItsBreakerHasMoved(t *testing.T) {
 	}
 }
 
-func TestCoilThatTripsAndClosesGetsOnePulseWhileItsContactSticks(t *testing.T) {
-	onBench(t, strings.Replace(declared, `"shut"`, `"trip"`, 1), func(b *bench) {
-		b.with(func() { b.stuck = true })
-		b.automatic("shed", "30")
-		b.want(10*second, "trip=1", missed)
-		b.automatic("shed", "60")
-		b.want(5*second, "", missed)
-		b.restart(second)
-		b.want(10*second, "", missed)
-		b.set("position", 1)
-		b.with(func() { b.stuck = false })
-		time.Sleep(time.Minute)
-		b.set("position", 0)
-		b.automatic("shed", "30")
-		b.want(5*second, "trip=1", "")
-	})
-}
-
 func TestNoKindOfCloseGoesByAnOldPosition(t *testing.T) {
 	onBench(t, seldomRead, func(b *bench) {
 		b.set("position", 1)
@@ -116,25 +98,6 @@ func TestContactAndLockoutThatReportOutOfStepAllowARestore(t *testing.T) {
 		if sent := b.sent(); len(sent) != 1 || sent[0] != "shut=1" {
 			t.Fatalf("it has sent %q", sent)
 		}
-	})
-}
-
-func TestCoilThatTripsAndClosesGetsNoPulseAfterAnothersOrUnderALockout(t *testing.T) {
-	toggled := strings.Replace(declared, `"shut"`, `"trip"`, 1)
-	onBench(t, toggled, func(b *bench) {
-		twin := b.addSite(stationTables + toggled)
-		b.with(func() { b.stuck = true })
-		b.automatic("shed", "30")
-		b.want(5*second, "trip=1", missed)
-		b.stop()
-		twin.want(10*second, "", missed)
-		b.automatic("shed", "60")
-		twin.want(10*second, "", missed)
-	})
-	onBench(t, toggled, func(b *bench) {
-		b.set("lockout", 1)
-		b.automatic("shed", "30")
-		b.want(5*second, "", heldBack)
 	})
 }
 

@@ -18,13 +18,18 @@ type news struct {
 	inVain       bool
 }
 
-// askForNewer returns nil once all orders that any authority has saved since a date have been entered.
-// The breakers of one order ask together, and share one question.
+// askForNewer returns nil once all orders that any authority has saved since a date have been entered, by the host's word.
 func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.Duration) error {
+	return g.askSigned(ctx, since, limit, false)
+}
+
+// askSigned is askForNewer, and if signed is set also demands the voters' own word, as a close must.
+// The breakers of one order ask together, and share one question.
+func (g *Gateway) askSigned(ctx context.Context, since time.Time, limit time.Duration, signed bool) error {
 	brief, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for {
-		answer := g.asking.DoChan(fmt.Sprint(since.UnixNano()), func() (any, error) { return brief, g.askSources(brief, since) })
+		answer := g.asking.DoChan(fmt.Sprint(since.UnixNano(), signed), func() (any, error) { return brief, g.askSources(brief, since, signed) })
 		select {
 		case a := <-answer: // If another asked, and has given up, ask again.
 			if asker := a.Val.(context.Context); a.Err == nil || asker == brief || asker.Err() == nil {
@@ -36,11 +41,15 @@ func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.D
 	}
 }
 
-func (g *Gateway) askSources(ctx context.Context, since time.Time) error {
+func (g *Gateway) askSources(ctx context.Context, since time.Time, signed bool) error {
 	var all errgroup.Group
 	for _, s := range g.obeyedSources() {
 		all.Go(func() error {
-			err := s.Current(ctx, since)
+			ask := s.Current
+			if signed {
+				ask = s.Confirm
+			}
+			err := ask(ctx, since)
 			if err == nil && s.PrunedBefore().After(since) {
 				return errPruned
 			}

@@ -21,11 +21,14 @@ const keptOrders = 16
 // source is one authority's actuator.
 type source interface {
 	Current(ctx context.Context, since time.Time) error
+	Confirm(ctx context.Context, since time.Time) error
 	ReadPast(ctx context.Context, since, before time.Time) error
+	CatchUp(ctx context.Context, before time.Time) error
 	Trouble() (unjudged []*client.Result, refusal error)
 	Expires(*verify.Outcome) time.Time
 	Proposers(*verify.Outcome) []verify.Proposer
 	Feeders() *verify.FeederTable
+	FeedersAt(opened time.Time) *verify.FeederTable
 	PrunedBefore() time.Time
 	Ageless(opened time.Time) bool
 	HostTime() time.Time
@@ -40,6 +43,8 @@ type order struct {
 	Trips    []string `json:"trips,omitempty"`
 	Keeps    []string `json:"keeps,omitempty"`
 	Releases []string `json:"releases,omitempty"`
+	// Breaker names the one that a directive switches.
+	Breaker string `json:"breaker,omitempty"`
 	// After is the newest slot that a step's proposer knew, and Courses what has been seen of each breaker that the step switches.
 	After   uint64             `json:"after,omitempty"`
 	Courses map[string]*course `json:"courses,omitempty"`
@@ -56,6 +61,8 @@ type order struct {
 	watchedFrom time.Time
 	// unchecked is set if End rests on two clocks of which the voters had said nothing.
 	unchecked bool
+	// pleaded is set once another gateway has said that it could not finish it.
+	pleaded bool
 }
 
 // kind is equal for two orders of which the newer says all that the older does.
@@ -126,6 +133,9 @@ func (g *Gateway) subject(o *verify.Outcome) (string, bool) {
 	if _, is := o.Step(); is {
 		return stepQuestion, true
 	}
+	if _, is := o.Directive(); is {
+		return directiveSubject, true
+	}
 	given, ok := g.orderIn(o)
 	if !ok {
 		return "", false
@@ -142,7 +152,7 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 			g.newSteps = append(g.newSteps, savedStep{m, outcome})
 		}
 		given, ok := g.orderIn(outcome)
-		if !ok {
+		if g.enterDirective(outcome) || !ok {
 			continue
 		}
 		g.noteProposer(given, outcome)
@@ -172,17 +182,19 @@ func (g *Gateway) add(given *order) (isNew bool) {
 	if found && g.state.Orders[at].Unconfirmed {
 		g.confirm(g.state.Orders[at], given)
 	}
-	if found || (q == nil && !given.Step) {
+	if found || (q == nil && !given.Dispatched()) {
 		return false
 	}
 	hostAhead := g.hostAhead(given.Authority)
 	given.Seen, given.End = time.Now(), g.clock.End(given.Opened, given.Expires, hostAhead)
 	given.unchecked = hostAhead == 0 && !given.Over
-	ours := given.Step || !q.namesBreaker
+	ours := given.Dispatched() || !q.namesBreaker
 	for _, o := range g.outputs {
 		switch t := g.closeTask(o, given); {
 		case given.Step:
 			given.giveStep(o)
+		case given.Directive:
+			g.giveNamed(o, given)
 		case t != nil:
 			o.Take(t)
 			ours = true
@@ -245,6 +257,8 @@ func (g *Gateway) prune() {
 // It needs the gateway's lock.
 func (g *Gateway) age() {
 	g.followTables()
+	g.followBoards()
+	g.dropClosed()
 	for _, o := range g.outputs {
 		g.refuseForeignCloses(o)
 	}
@@ -282,6 +296,7 @@ func (g *Gateway) noteStray(outcome *verify.Outcome) {
 	defer g.mu.Unlock()
 	q := g.questionFor(string(outcome.Body))
 	if q == nil {
+		g.answerDispatcher(outcome)
 		return
 	}
 	if q.asks(outcome.Options, outcome.Ordered) {

@@ -27,7 +27,7 @@ type output struct {
 	lockout, operations, load *point
 	// restoreLockouts holds that lockout, and those of the rows that restore it.
 	restoreLockouts []*point
-	// needs says what its table must add, since it is of an earlier release.
+	// needs says what its table must add.
 	needs []string
 	// unshed holds those for want of which it obeys no proposal.
 	unshed error
@@ -61,6 +61,12 @@ type command struct {
 	field.Output
 	device string
 	value  float64
+}
+
+// held returns its value as the point keeps it.
+func (c *command) held() float64 {
+	value, _ := c.Held(c.value) // The value has been checked.
+	return value
 }
 
 func (o *output) commands() []*command {
@@ -138,9 +144,9 @@ func (g *Gateway) clocks() switchgear.Clocks {
 
 // view needs the gateway's lock.
 func (g *Gateway) view(o *output) switchgear.View {
-	v := switchgear.View{Clocks: g.clocks(), Position: o.reading(), Standby: o.standby, Since: o.since}
+	v := switchgear.View{Clocks: g.clocks(), Position: o.reading(), Standby: o.standby, Since: o.since, Nameless: g.mesh.Closer != "" && g.state.Agent == ""}
 	if q := g.questions[o.subject]; q != nil {
-		v.Meter, v.Recovered = q.meter, slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.overdueFor(o) })
+		v.Meter, v.Recovered = q.meter, g.halt.By == "" && slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.overdueFor(o) })
 	}
 	v.Lockout = sightOfAll(o.restoreLockouts)
 	v.Grid = func(t *switchgear.Task) switchgear.Grid { return g.gridFor(o, t, v.Clocks) }

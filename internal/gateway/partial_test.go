@@ -14,6 +14,7 @@ import (
 var withTie = `
 	point.tie = { device = "rtu", at = "tie" }
 	[breaker.tie]
+	operations = "none"
 	device = "rtu"
 	trip = { at = "tie-trip", value = 1 }
 	close = { at = "tie-shut", value = 1 }

@@ -36,7 +36,7 @@ func (g *Gateway) recall(outcomes []*verify.Outcome) {
 	defer g.mu.Unlock()
 	for _, outcome := range slices.Backward(outcomes) {
 		given, ok := g.orderIn(outcome)
-		if !ok || !given.Opened.Before(g.clock.Began()) {
+		if g.enterDirective(outcome) || !ok || !g.needsPast() || !given.Opened.Before(g.clock.Began()) {
 			continue
 		}
 		q := g.questionFor(given.Question)
@@ -49,6 +49,7 @@ func (g *Gateway) recall(outcomes []*verify.Outcome) {
 			g.add(given)
 		}
 	}
+	g.enterSteps()
 }
 
 // readPast ends the outputs' wait for the orders from before the start. Rounds that were pruned unread may have ordered anything.

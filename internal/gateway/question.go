@@ -26,8 +26,9 @@ type question struct {
 	lowerBound bool
 	// reserve is set if any order closes its breakers with no permit, and byHand if an operator's does.
 	reserve, byHand bool
-	// local is set if its reading concerns only its own outputs, as a transformer's oil does.
-	local bool
+	// local is set if its reading concerns only its own outputs, as a transformer's oil does, and gridWide if it concerns all.
+	// With neither, it holds back every restore and vouches for none.
+	local, gridWide bool
 	// namesBreaker is set for the question that closes one breaker, which is in no file.
 	namesBreaker bool
 	validFor     time.Duration
@@ -60,7 +61,7 @@ type row struct {
 
 func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
 	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, reserve: c.Reserve, byHand: c.ByHand, subject: cmp.Or(c.Restores, name)}
-	q.lowerBound, q.local = !q.restoring(), c.Local
+	q.lowerBound, q.local, q.gridWide = !q.restoring(), valueOf(c.Local) == true, valueOf(c.Local) == false
 	if c.LowerBound != nil {
 		q.lowerBound = *c.LowerBound
 	}

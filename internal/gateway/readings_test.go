@@ -133,33 +133,6 @@ func TestCounterOfOneDirectionShowsACrewInAGapJustAfterTheTrip(t *testing.T) {
 	}
 }
 
-func TestCoilThatTripsAndClosesGetsNoPulseWhileAnotherMayBeOnItsWay(t *testing.T) {
-	toggled := strings.Replace(declared, `"shut"`, `"trip"`, 1)
-	for name, meanwhile := range map[string]func(*bench){
-		"shed by hand": func(b *bench) { b.order("shed", "30") },
-		"restart":      func(b *bench) { b.restart(0) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			onBench(t, toggled, func(b *bench) {
-				b.with(func() { b.stuck = true })
-				b.automatic("shed", "30")
-				time.Sleep(200 * time.Millisecond)
-				meanwhile(b)
-				time.Sleep(1500 * time.Millisecond)
-				b.set("position", 1)
-				b.want(5*second, "trip=1", "")
-			})
-		})
-	}
-	onBench(t, toggled, func(b *bench) {
-		standby := b.addRemote(toggled)
-		time.Sleep(3 * second)
-		b.with(func() { b.stuck = true })
-		b.automatic("shed", "30")
-		standby.want(5*second, "trip=1", missed)
-	})
-}
-
 func TestCounterThatIsResetAndCountsBackEndsThePermit(t *testing.T) {
 	onBench(t, counted, func(b *bench) {
 		b.shed("trip=1")

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -102,24 +101,6 @@ func TestGatewayAnswersARollCallAtOnce(t *testing.T) {
 		if time.Sleep(second); vote != step.Hold || b.lastReport("chief").Sent.Before(call.Opened) {
 			t.Errorf("it votes %q, and its last report is of %v", vote, b.lastReport("chief").Sent)
 		}
-	})
-}
-
-func TestGatewayCountsAndReportsAWithdrawnFeederUntilItIsReleased(t *testing.T) {
-	onTable(t, tabled, func(b *bench) {
-		b.sign(func(f *manifest.Feeder) { f.UsualKW = 30_000 })
-		want := func(vote string, unreleased ...int) {
-			time.Sleep(2 * second)
-			got, listed := b.voteOn(b.stepOf(1, []int{theirs}, nil)), b.lastReport("chief").Unreleased["main"]
-			if got != vote || !slices.Equal(listed, unreleased) {
-				t.Errorf("it votes %q and reports %v, want %q and %v", got, listed, vote, unreleased)
-			}
-		}
-		b.turnOff()
-		b.withdraw()
-		want(step.Hold, ours)
-		b.releaseAnew(1)
-		want(step.Switch)
 	})
 }
 

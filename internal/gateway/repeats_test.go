@@ -188,8 +188,7 @@ func TestOneCloseSpendsAllOrdersThatWaitedWithIt(t *testing.T) {
 
 func TestStandbyKeepsNoPermitOverACloseByHandUnderAnotherName(t *testing.T) {
 	onBench(t, declared, func(b *bench) {
-		twin := b.addSite(stationTables + declared)
-		twin.g.locked(func() { twin.g.state.Agent = "twin" })
+		twin := b.addAgent("twin", strings.Replace(stationTables, closerKey, `closer = "twin",`, 1)+declared)
 		time.Sleep(3 * second)
 		b.shed("trip=1")
 		b.with(func() { b.stuck = true })

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -42,12 +43,27 @@ func (g *Gateway) oweAnswer(o *verify.Outcome) {
 	}
 }
 
+// answerDispatcher is for a motion on none of the gateway's questions. A dispatcher's command waits for every gateway of the table.
+func (g *Gateway) answerDispatcher(o *verify.Outcome) {
+	if g.feeders[o.Authority].dispatches(o.Proposer) && !step.Is(o.Body) && !step.IsDirective(o.Body) {
+		g.oweAnswer(o)
+	}
+}
+
+// sheds reports whether a step may have one of the breakers off. It needs the gateway's lock.
+func (g *Gateway) sheds() bool {
+	return slices.ContainsFunc(g.outputs, func(o *output) bool { return o.StepHold() != nil || o.Permit != nil && o.Permit.ByStep })
+}
+
 // reportEvery needs the gateway's lock.
 func (g *Gateway) reportEvery() time.Duration {
 	for _, a := range g.answers {
 		if time.Since(a.seen) < answerFor {
 			return answerEvery
 		}
+	}
+	if g.sheds() {
+		return report.EveryInAShed
 	}
 	return report.Every
 }
@@ -149,7 +165,7 @@ func (g *Gateway) mailReports(ctx context.Context) error {
 			mail.Close()
 		}
 	}()
-	return g.keepReporting(ctx, func(to string, payload []byte) (err error) {
+	return g.keepReporting(ctx, g.signAtHost, func(to string, payload []byte) (err error) {
 		if mail == nil { // Most gateways have nobody to tell for months.
 			if mail, err = g.agent.Mail(client.MailOptions{OnReceipt: g.noteReceipt}); err != nil {
 				return err
@@ -167,10 +183,11 @@ func (g *Gateway) noteReceipt(r client.Receipt) {
 }
 
 // keepReporting tells each reader of every change, and repeats that now and then. No command waits for it.
-func (g *Gateway) keepReporting(ctx context.Context, send func(to string, payload []byte) error) error {
+func (g *Gateway) keepReporting(ctx context.Context, sign signer, send func(to string, payload []byte) error) error {
 	var last *report.Report
 	var sent time.Time
 	var told []string
+	var unsigned bool
 	for field.Sleep(ctx, observeEvery) {
 		var next *report.Report
 		var readers []string
@@ -183,11 +200,15 @@ func (g *Gateway) keepReporting(ctx context.Context, send func(to string, payloa
 				next, every = g.report(), g.reportEvery()
 			}
 		})
+		if unsigned {
+			every = answerEvery
+		}
 		newReader := slices.ContainsFunc(readers, func(name string) bool { return !slices.Contains(told, name) })
 		if told = readers; next == nil || (!newReader && time.Since(sent) < every && !isNews(next, last)) {
 			continue
 		}
 		last, sent = next, time.Now()
+		next, unsigned = withSignatures(ctx, *next, sign)
 		payload, err := next.Encode()
 		if err != nil {
 			return err
@@ -222,10 +243,14 @@ func (g *Gateway) readers() []string {
 // report needs the gateway's lock.
 func (g *Gateway) report() *report.Report {
 	r := &report.Report{Sent: g.clock.Own(), WatchOnly: g.mesh.WatchOnly, Differs: g.differs, Steps: map[string]uint64{}, Orders: map[string]uint64{}}
-	r.Unreleased = map[string][]int{}
+	r.Signs, r.Sheds, r.Words, r.Counted = true, g.sheds(), map[string]*step.Word{}, map[string][]int{}
+	r.Boards = g.boards()
 	for authority, f := range g.feeders {
-		if feeders := f.ledger.Unreleased(); len(feeders) > 0 {
-			r.Unreleased[authority] = feeders[:min(len(feeders), report.MostUnreleased)]
+		if w := g.wordIn(authority); w != nil {
+			r.Words[authority] = w
+		}
+		if feeders := f.dropped(); len(feeders) > 0 {
+			r.Counted[authority] = feeders[:min(len(feeders), report.MostCounted)]
 		}
 		if slot := f.ledger.Newest().Slot; slot > 0 {
 			r.Steps[authority] = slot
@@ -270,7 +295,7 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 	position, moved := o.stands()
 	b := report.Breaker{
 		Name: o.name, Position: position, MW: o.megawatts(), Permit: o.Permit != nil, Hold: stored(o.Hold()) || stored(o.StepHold()),
-		OtherShed: o.OtherShed(), Standby: o.standby, Alarm: o.logged.alarm.Kind, Why: o.logged.alarm.Why,
+		OtherShed: o.OtherShed() || o.marks().Opened > 0, Untripped: o.Untripped(o.reading(), time.Now()), Standby: o.standby, Alarm: o.logged.alarm.Kind, Why: o.logged.alarm.Why,
 	}
 	if !moved.IsZero() {
 		b.Moved = now.Add(-time.Since(moved))
@@ -286,7 +311,7 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 		b.Order = &part
 	}
 	for _, t := range o.Tasks {
-		if g.owesPart(t) && t != o.before.task {
+		if (g.owesPart(t) || t.Directive && !t.Over) && t != o.before.task {
 			b.ByHand = append(b.ByHand, partOf(t))
 		}
 	}

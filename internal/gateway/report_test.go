@@ -110,3 +110,28 @@ func TestOperatorLearnsOfALevelThatIsHeldBack(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayThatHasAFeederOffReportsAsOftenAsItPromises(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.turnOff()
+		for range 60 {
+			time.Sleep(second)
+			if r := b.lastReport("chief"); !r.Sheds || time.Since(r.Sent) > report.EveryInAShed+second {
+				t.Fatalf("its last report is %v old: %+v", time.Since(r.Sent), r)
+			}
+		}
+	})
+}
+
+func TestDispatcherIsAnsweredThoughTheGatewayLacksItsQuestion(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		o := b.stepOf(1, nil, nil)
+		o.ID, o.Body = "work-7", []byte("open-tie")
+		b.g.locked(func() { b.g.mesh.Operators = []string{"chief"} })
+		time.Sleep(second)
+		b.g.noteStray(o)
+		if time.Sleep(2 * second); b.lastReport("chief").Orders["main"] != o.Slot {
+			t.Error("its report does not name the order")
+		}
+	})
+}

@@ -146,3 +146,20 @@ func TestGapInTheMeterTakesNothingFromAWholeCalmBeforeIt(t *testing.T) {
 		b.want(5*second, "shut=1", "")
 	})
 }
+
+func TestReserveThatWasClosedByHandBetweenTwoSagsIsClosedInTheSecond(t *testing.T) {
+	for calm, commands := range map[time.Duration]string{time.Minute: "shut=1", 5 * second: ""} {
+		onTrippedReserve(t, func(b *bench, _ *site) {
+			b.set("frequency", 49.7)
+			time.Sleep(time.Minute)
+			b.closeByHand("feeder")
+			b.want(calm, "shut=1", "")
+			b.set("position", 1)
+			b.set("frequency", 49.3)
+			b.automatic("shed", "30")
+			if time.Sleep(5 * second); strings.Join(b.sent(), "") != commands {
+				t.Errorf("after a calm of %v it has sent %q", calm, b.sent())
+			}
+		})
+	}
+}

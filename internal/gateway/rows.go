@@ -30,11 +30,14 @@ type switching struct {
 	lockout *point
 	// amount is set if the level is the amount itself.
 	amount bool
-	// inferred is set for an old file's stage of a level, if no propose table gives the order of the stages.
+	// inferred is set for a stage of a level, if no propose table gives the order of the stages.
 	inferred bool
 }
 
 func (g *Gateway) addRows(name string, c questionConfig) (err error) {
+	if len(c.Write) > 0 {
+		return errors.New("write: these rows are of an earlier release. Run `qmesh-gateway convert --in-place` on the file")
+	}
 	q := g.questions[name]
 	for _, list := range []struct {
 		key  string
@@ -79,7 +82,7 @@ func (g *Gateway) addRow(q *question, list string, c rowConfig) (err error) {
 		c.Value, o.TripOnly = new(switchgear.Closed), false
 	}
 	o.subject = q.subject
-	row := &switching{output: o, amount: c.Value == nil, inferred: g.converted && o.Level && !q.ordered && q.propose == nil}
+	row := &switching{output: o, amount: c.Value == nil, inferred: o.Level && !q.ordered && q.propose == nil}
 	if row.levels, err = q.valuesOf(c.When, c.AtLeast, c.Value); err != nil {
 		return err
 	}
@@ -173,14 +176,20 @@ func (q *question) taskFor(o *output, given *order) *switchgear.Task {
 	return t
 }
 
-// misranks reports whether a proposal's id names a deeper stage than its winner, for which a row has a lower level.
-// The converter has then guessed the order of the stages wrong, and to raise the level may put load back.
+// misranks reports whether a proposal's id names a deeper stage than its winner, for which a row has a lower level and none a higher.
+// The file then has the order of the stages wrong, and to raise the level may put load back.
 func (q *question) misranks(row *switching, given *order) bool {
 	purposes, _ := purposesIn(given.ID)
 	_, deeper, _ := strings.Cut(purposes, q.purpose(given.Winner))
 	return slices.ContainsFunc(q.options, func(option string) bool {
 		other := q.rowFor(row.output, option)
-		return other != nil && strings.Contains(deeper, q.purpose(option)) && other.levels[option] < row.levels[given.Winner]
+		shedsMore := func(its *switching) bool {
+			level, is := its.levels[option]
+			milder := q.rowFor(its.output, given.Winner)
+			return is && (milder == nil || level > milder.levels[given.Winner])
+		}
+		lower := other != nil && other.levels[option] < row.levels[given.Winner]
+		return lower && strings.Contains(deeper, q.purpose(option)) && !slices.ContainsFunc(q.switches, shedsMore)
 	})
 }
 

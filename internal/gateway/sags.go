@@ -67,7 +67,7 @@ func opposed(o *verify.Outcome, hold string) bool {
 
 // gridFor returns what the gateway's own meters say of a task that puts load back. It needs the gateway's lock.
 func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) switchgear.Grid {
-	if t.Opposed && len(g.sagQuestions("")) == 0 {
+	if t.Opposed && !g.seesSags() {
 		return switchgear.Sagging
 	}
 	grid := switchgear.Calm

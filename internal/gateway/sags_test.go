@@ -151,7 +151,7 @@ func (s *station) playDrill() {
 func TestFeedersAreShedInEverySagAndPageJustWhenTheyAreNotAsOrdered(t *testing.T) {
 	tooltest.Slow(t)
 	tables := `level.mw = { device = "rtu", at = "mw", read_back = "mw", sheds = "up" }` +
-		strings.NewReplacer("open = [", "set = [{ level = 'mw' }]\nopen = [", `"2s"`, `"1h"`, `"8s"`, `"1h"`, "position = {", "operations = 'a'\nposition = {").Replace(withTie)
+		strings.NewReplacer("open = [", "set = [{ level = 'mw' }]\nopen = [", `"2s"`, `"1h"`, `"8s"`, `"1h"`, `operations = "none"`, "operations = 'a'").Replace(withTie)
 	counts := eachSeed(t, 0, uint64(tooltest.Sweep(12, 48)), func(t *testing.T, seed uint64, counts map[string]int) {
 		onBenchWithTie(t, tables, func(b *bench) {
 			s := &station{bench: b, random: rand.New(rand.NewPCG(seed, 1)), counts: counts, open: map[string]bool{}}

@@ -126,6 +126,8 @@ func (p *point) isSet() bool {
 // lockOf returns what bars a task from outside. It needs the gateway's lock.
 func (g *Gateway) lockOf(o *output, t *switchgear.Task, v switchgear.View) switchgear.Lock {
 	lock := switchgear.Lock{Unsigned: g.unsigned(o, t)}
+	g.halt.Stop(&lock, &o.Output, t, v)
+	o.marks().Stop(&lock, t)
 	var ofRow *point
 	if q := g.questions[t.Question]; q != nil {
 		ofRow = cmp.Or(q.rowFor(o, t.Winner), new(switching)).lockout
@@ -137,8 +139,6 @@ func (g *Gateway) lockOf(o *output, t *switchgear.Task, v switchgear.View) switc
 				p.barsClose(&lock, o, t, v)
 			}
 		}
-	case o.Toggles && o.lockout != nil && o.lockout.isSet(): // Its pulse might close.
-		lock.Set = o.lockout.name
 	case ofRow != nil:
 		ofRow.barsTrip(&lock, v.OpenedAt(t.Order))
 	case t.Step && o.lockout != nil && o.lockout.isSet(): // Its order could never close it.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/durable"
 	"github.com/quarantine-mesh/qmesh/internal/force"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
 
@@ -35,6 +36,11 @@ type state struct {
 	// Orders is sorted from the oldest to the newest.
 	Orders  []*order `json:"orders"`
 	Outputs []stored `json:"outputs"`
+	// Counts holds the feeders that count against a limit in each authority.
+	Counts map[string]step.Count `json:"counts,omitempty"`
+	// Boards holds each authority's directives, as they were under the stamp Directives.
+	Boards     map[string]keptBoard `json:"boards,omitempty"`
+	Directives string               `json:"directives,omitempty"`
 }
 
 // stored is what is kept of an output.
@@ -47,8 +53,12 @@ type stored struct {
 	Inputs string             `json:"inputs,omitempty"`
 	Permit *switchgear.Permit `json:"permit,omitempty"`
 	Given  *float64           `json:"given,omitempty"`
+	// Guarded is set if the file named all that guards its close. Version 6 never set it.
+	Guarded bool `json:"guarded,omitempty"`
 	// Recorded is zero unless the gateway wrote this as it stopped.
 	Recorded time.Time `json:"recorded,omitzero"`
+	// Trips says whether a step may have opened it.
+	Trips switchgear.Trips `json:"trips,omitzero"`
 	// Tasks holds those that have begun, by their orders' keys.
 	Tasks map[string]*switchgear.Task `json:"tasks,omitempty"`
 }
@@ -74,9 +84,9 @@ func (o *output) wiring() string {
 }
 
 // inputs describes all that decides what an output's contact, counter and lockout read.
-func (g *Gateway) inputs(o *output) string {
+func (g *Gateway) inputs(o *output, operations, lockout *point) string {
 	parts := []any{g.config.Breakers[o.name].Position, o.scale, o.sign}
-	for _, p := range []*point{o.position, o.operations, o.lockout} {
+	for _, p := range []*point{o.position, operations, lockout} {
 		if p == nil {
 			parts = append(parts, nil)
 			continue
@@ -111,19 +121,28 @@ func (g *Gateway) stampPermits() {
 // snapshot returns the state file as it should be now.
 func (g *Gateway) snapshot(stopping bool) ([]byte, error) {
 	g.stampPermits()
+	g.stampBoards()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.state
+	s.Counts, s.Boards = map[string]step.Count{}, map[string]keptBoard{}
+	for authority, f := range g.feeders {
+		s.Counts[authority], s.Boards[authority] = f.ledger.Count, f.keptBoard
+	}
 	for _, o := range g.outputs {
-		kept := stored{Name: o.name, Cell: o.commands()[0].Cells[0], Wiring: o.wiring(), Inputs: g.inputs(o), Permit: o.Permit, Given: o.Given, Tasks: map[string]*switchgear.Task{}}
+		kept := stored{
+			Name: o.name, Cell: o.commands()[0].Cells[0], Wiring: o.wiring(), Inputs: g.inputs(o, o.operations, o.lockout),
+			Guarded: o.Missing == switchgear.Missing{}, Permit: o.Permit, Given: o.Given, Tasks: map[string]*switchgear.Task{},
+		}
 		for _, t := range o.Tasks {
 			if t.Stage != switchgear.Due {
 				kept.Tasks[keyOf(t.Order)] = t
 			}
 		}
 		if stopping {
-			kept.Recorded = g.recordedSince(o)
+			kept.Recorded, kept.Permit = g.recordedSince(o), o.Permit.AtStop()
 		}
+		kept.Trips = o.TripsToStore(stopping)
 		s.Outputs = append(s.Outputs, kept)
 	}
 	return stateFormat.Seal(s)
@@ -144,14 +163,18 @@ func (g *Gateway) loadState() {
 	}
 	g.stateIsNew = err != nil || carried
 	lastStamp, stamp := g.renewStamp()
-	permits := stampOf(filepath.Join(g.mesh.State, permitsFile))
+	permits, directed := stampOf(filepath.Join(g.mesh.State, permitsFile)), stampOf(filepath.Join(g.mesh.State, boardsFile))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.state = state{Caller: g.caller, Boot: g.machine.boot(), Stamp: stamp, Permits: permits}
+	g.state = state{Caller: g.caller, Boot: g.machine.boot(), Stamp: stamp, Permits: permits, Directives: directed}
+	g.resumeBoards(s)
 	permitsHold := s.Boot != "" && s.Boot == g.state.Boot && permits != "" && s.Permits == permits
 	isLast := stamp != "" && s.Stamp == lastStamp && (s.Boot == g.state.Boot || carried)
 	if s.Caller == g.caller {
 		g.state.Agent = s.Agent
+	}
+	for authority, f := range g.feeders {
+		f.ledger.Count = s.Counts[authority]
 	}
 	for _, o := range s.Orders {
 		if o != nil {
@@ -166,8 +189,14 @@ func (g *Gateway) loadState() {
 		}
 		if at >= 0 {
 			kept := s.Outputs[at]
-			unedited := kept.Wiring == o.wiring() && (kept.Inputs == "" || kept.Inputs == g.inputs(o))
-			o.resume(kept, unedited && (permitsHold || o.Level))
+			// To add a counter or a lockout is no edit of what the permit rests on.
+			had := func(operations *point) bool {
+				return kept.Inputs == g.inputs(o, operations, o.lockout) || kept.Inputs == g.inputs(o, operations, nil)
+			}
+			unedited := kept.Wiring == o.wiring() && (kept.Inputs == "" || had(o.operations) || had(nil))
+			if o.resume(kept, unedited && (permitsHold || o.Level)); o.Permit != nil && !kept.Guarded && had(nil) {
+				o.Permit.CarryUncounted()
+			}
 		}
 		if at >= 0 && isLast && o.mayBeAPulse() {
 			o.Recorded = s.Outputs[at].Recorded
@@ -193,6 +222,7 @@ func (o *output) resume(kept stored, permitHolds bool) {
 	if o.Given = kept.Given; permitHolds {
 		o.Permit = kept.Permit
 	}
+	o.Trips = kept.Trips
 	for _, t := range o.Tasks {
 		if was := kept.Tasks[keyOf(t.Order)]; was != nil && was.Kind == t.Kind && was.To == t.To {
 			t.Stage, t.Lowered, t.Accepted, t.Undone, t.LockedOut, t.Trouble = was.Stage, was.Lowered, was.Accepted, was.Undone, was.LockedOut, was.Trouble
@@ -203,8 +233,10 @@ func (o *output) resume(kept stored, permitHolds bool) {
 // noteAgent keeps the gateway's name for good, so that a host which is taken over later cannot pass it another's order by hand.
 func (g *Gateway) noteAgent(name string) {
 	g.locked(func() {
-		if g.state.Agent == "" {
-			g.state.Agent = name
+		if g.state.Agent == "" && name != "" {
+			if g.state.Agent = name; g.standsBy() {
+				g.stepBack()
+			}
 			g.enterSteps()
 		}
 	})

@@ -14,17 +14,20 @@ import (
 // stepQuestion stands for the question of a dispatcher's steps, which is in no file.
 const stepQuestion = "step {}"
 
+func roundOf(m *client.Motion) step.Round {
+	return step.Round{
+		Slot: m.GetSlot(), ID: m.GetId(), Opener: m.GetOpener(), Proposer: m.GetProposer(),
+		Opened: m.GetOpened().AsTime(), Deadline: m.GetDeadline().AsTime(), Expires: m.GetExpires().AsTime(),
+	}
+}
+
 // chooseOnStep returns the gateway's vote on a dispatcher's step, or why it abstains.
 func (g *Gateway) chooseOnStep(m *client.Motion) (string, error) {
 	if string(m.GetBody()) == step.RollCall {
 		g.locked(func() { g.rollCalled = true })
 		return step.Hold, nil
 	}
-	round := step.Round{
-		Slot: m.GetSlot(), ID: m.GetId(), Opener: m.GetOpener(), Proposer: m.GetProposer(),
-		Opened: m.GetOpened().AsTime(), Deadline: m.GetDeadline().AsTime(), Expires: m.GetExpires().AsTime(),
-	}
-	motion, err := step.Read(round, m.GetBody(), m.GetOptions(), m.GetOrdered())
+	motion, err := step.Read(roundOf(m), m.GetBody(), m.GetOptions(), m.GetOrdered())
 	if err != nil {
 		return "", err
 	}
@@ -40,6 +43,7 @@ func (g *Gateway) chooseOnStep(m *client.Motion) (string, error) {
 		g.log.Warn("voting against a step", "slot", m.GetSlot(), "id", m.GetId(), "why", errors.Join(why, unread))
 		return step.Hold, nil
 	}
+	f.ledger.Agree(motion)
 	return step.Switch, nil
 }
 
@@ -50,12 +54,14 @@ func (g *Gateway) enterSteps() {
 	}
 	g.followTables()
 	for _, s := range g.newSteps {
-		g.feeders[s.outcome.Authority].ledger.Add(s.Motion)
+		f := g.feeders[s.outcome.Authority]
+		f.ledger.Add(f.table, s.Motion)
 	}
 	for _, s := range g.newSteps {
 		g.enterStep(s)
 	}
 	g.newSteps = nil
+	g.enterNamed()
 	for _, o := range g.outputs {
 		g.release(o)
 	}
@@ -132,14 +138,15 @@ func (g *Gateway) release(o *output) {
 		case given.names(o):
 			naming[authority] = given
 		case given.Crossed:
-		case naming[authority] != nil:
-			if given.knew(naming[authority]) && o.feeder.of == g.feeders[authority] {
-				given.release(o)
+		case naming[authority] != nil && given.knew(naming[authority]) && o.feeder.of == g.feeders[authority]:
+			given.release(o)
+			delete(naming, authority)
+		default:
+			// It may have seemed to release, while earlier steps were unread.
+			if slices.Contains(given.Releases, o.name) && g.clocks().Left(&given.Order) > 0 && o.Withdraw(&given.Order) {
+				given.Releases = slices.DeleteFunc(given.Releases, func(name string) bool { return name == o.name })
 			}
 			delete(naming, authority)
-		case slices.Contains(given.Releases, o.name) && g.clocks().Left(&given.Order) > 0 && o.Withdraw(&given.Order):
-			// It had only seemed to be the first, while earlier steps were unread.
-			given.Releases = slices.DeleteFunc(given.Releases, func(name string) bool { return name == o.name })
 		}
 	}
 }

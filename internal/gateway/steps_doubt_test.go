@@ -84,15 +84,6 @@ func TestGatewayWithNoMeterHeedsMoreHoldsThanLiarsCouldCast(t *testing.T) {
 	})
 }
 
-func TestGatewayWithNoMeterHeedsTheOnlyVoterThatHasOne(t *testing.T) {
-	tooltest.ExpectFailure(t, "K6", `commands "shut=1"`)
-	onTable(t, tabled, func(b *bench) {
-		b.turnOff()
-		b.releaseAgainst(1)
-		b.want(time.Minute, "", heldBack)
-	})
-}
-
 func TestGatewayThatSwitchesTripsForNoDrill(t *testing.T) {
 	onTable(t, tabled, func(b *bench) {
 		drill := b.stepOf(1, []int{ours}, nil)
@@ -149,4 +140,68 @@ func TestGatewayWithNoMeterHeedsOneHoldIfTheVotesNotCountedCouldMakeAThird(t *te
 			})
 		}
 	}
+}
+
+func TestGatewayThatHasMissedAWithdrawalTakesTheNextStepForNoRelease(t *testing.T) {
+	for _, missedFor := range []time.Duration{second, 25 * second, time.Minute} {
+		onTable(t, tabled, func(b *bench) {
+			b.turnOff()
+			withdrawal := b.stepOf(1, nil, nil)
+			withdrawal.ID = step.Notes{Withdraws: true}.MotionID("2")
+			b.save(withdrawal)
+			time.Sleep(missedFor)
+			b.renew()
+			b.want(time.Minute, "", heldBack)
+			b.releaseAnew(1)
+			b.want(time.Minute, "shut=1", "")
+		})
+	}
+}
+
+// crossRelease has the gateway hear only of a step that lets the feeder go, while a new order in the slot before trips it.
+func (b *bench) crossRelease() (newer *verify.Outcome) {
+	first := b.saved[0]
+	newer = b.stepOf(2, []int{ours}, nil)
+	b.save(newer)
+	b.with(func() { b.cutOff = true })
+	b.give(b.stepAfter(first, nil, nil))
+	time.Sleep(second)
+	b.with(func() { b.cutOff = false })
+	return newer
+}
+
+func TestCrossedReleaseThatFoundTheBreakerClosedStopsNoTrip(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.turnOff()
+		b.set("position", 0)
+		b.g.enter([]*verify.Outcome{b.crossRelease()})
+		b.want(5*second, "trip=1", "")
+	})
+}
+
+func TestCrossedReleaseThatFoundTheBreakerClosedEndsNoHold(t *testing.T) {
+	onTable(t, dualUse, func(b *bench) {
+		b.turnOff()
+		b.set("position", 0)
+		newer := b.crossRelease()
+		b.automatic("shed", "30")
+		time.Sleep(second)
+		b.g.enter([]*verify.Outcome{newer})
+		b.order("restore", "restore")
+		if time.Sleep(time.Minute); len(b.sent()) != 1 {
+			t.Errorf("it has sent %q, though the order that stands keeps the feeder off", b.sent())
+		}
+	})
+}
+
+func TestStepReleasesNothingThatAStepUnknownToItKeepsThoughThatIsReadLater(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.turnOff()
+		b.save(b.stepAfter(b.saved[0], nil, []int{ours}))
+		time.Sleep(10 * time.Minute)
+		unaware := b.stepOf(2, nil, nil)
+		unaware.Body = (&step.Step{Order: step.Order{Given: 2, KW: 4000}, After: 1}).Body()
+		b.give(unaware)
+		b.want(time.Minute, "", "")
+	})
 }

@@ -37,15 +37,20 @@ const (
 		position = { point = "feeder/position", open = 1, closed = 0 }
 		lockout = "feeder/lockout"
 		load = "feeder/load"
+		operations = "none"
 	`
 	// dualUse has the automatic shed switch it too.
 	dualUse = tabled + shedHead + `open = [{ breaker = "feeder", at_least = 30 }]` + restoreHead + `close = [{ breaker = "feeder", when = "restore" }]`
 )
 
+func withTabledCounter(tables string) string {
+	return `point."feeder/operations" = { device = "cabinet", at = "count" }` + strings.Replace(tables, `"none"`, `"feeder/operations"`, 1)
+}
+
 // sign gives the bench a new feeder table, with a change to its own row.
 func (b *bench) sign(change func(*manifest.Feeder)) {
 	body := &manifest.Body{
-		Hosts:       []manifest.Host{{Name: "centre"}},
+		Hosts:       []manifest.Host{{Name: "centre", Key: siteKey.Public()}},
 		Agents:      []manifest.Agent{{Name: "chief"}, {Name: "site"}, {Name: "remote"}, {Name: "other"}},
 		Authorities: []manifest.Authority{{Name: "main"}},
 		Grants:      []manifest.Grant{{LimitKW: 30_000, AloneKW: 30_000, Rotation: time.Millisecond}},
@@ -115,7 +120,7 @@ func (b *bench) voteOn(o *verify.Outcome) string {
 }
 
 func TestRotationOpensAFeederAndClosesItWithItsPermit(t *testing.T) {
-	tables := `point."feeder/operations" = { device = "cabinet", at = "count" }` + tabled + `operations = "feeder/operations"`
+	tables := withTabledCounter(tabled)
 	onBench(t, tables, func(b *bench) {
 		b.sign(func(f *manifest.Feeder) {
 			f.Points = append(f.Points, manifest.Point{Key: "operations", Value: "count"})
@@ -259,6 +264,7 @@ func TestShedThatWasUndoneByHandKeepsNoLaterOneOpen(t *testing.T) {
 }
 
 func TestRotationClosesNothingDuringASagAndForgetsNoFeeder(t *testing.T) {
+	tooltest.Slow(t)
 	for name, sag := range map[string]func(*bench){
 		"own meter":                 func(b *bench) { b.set("frequency", 49.3) },
 		"a shed of a smaller stage": func(b *bench) { b.automatic("shed", "10") },
@@ -310,6 +316,7 @@ func TestClearingALockoutClosesNothingUntilADispatcherOrdersAgain(t *testing.T) 
 }
 
 func TestRenewalsClearNoAlarmAndDoNotPileUp(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, tabled, func(b *bench) {
 		b.with(func() { b.answer = field.ErrNotSent })
 		b.rotate(ours)
@@ -338,6 +345,7 @@ func TestStepsCountInTheirOwnSequence(t *testing.T) {
 }
 
 func TestStepOfAReplacedOrderSwitchesNothing(t *testing.T) {
+	tooltest.Slow(t)
 	for name, deliver := range map[string]func(b *bench, newer, crossed *verify.Outcome){
 		"in turn":               func(b *bench, newer, crossed *verify.Outcome) { b.g.enter([]*verify.Outcome{newer, crossed}) },
 		"the other way round":   func(b *bench, newer, crossed *verify.Outcome) { b.g.enter([]*verify.Outcome{crossed, newer}) },

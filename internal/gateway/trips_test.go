@@ -160,17 +160,6 @@ func TestUnknownPositionStopsAtTheFirstAnsweredTrip(t *testing.T) {
 	}
 }
 
-func TestOneCommandThatBothTripsAndClosesWaitsForThePosition(t *testing.T) {
-	onBench(t, strings.Replace(declared, `"shut"`, `"trip"`, 1), func(b *bench) {
-		b.with(func() { b.dark = "position" })
-		time.Sleep(second)
-		b.automatic("shed", "30")
-		b.want(5*second, "", missed)
-		b.with(func() { b.dark = "" })
-		b.want(second, "trip=1", "")
-	})
-}
-
 func TestBrokersAnswerCountsForNoTripAndPages(t *testing.T) {
 	for tables, n := range map[string]int{harmless: 15, oldPulse: 1} {
 		onBench(t, strings.Replace(tables, `at = "trip"`, `at = "topic"`, 1), func(b *bench) {

@@ -80,5 +80,6 @@ func (q *question) giveTask(o *output, given *order) {
 	}
 	if t := q.taskFor(o, given); !given.Unconfirmed || (t.Kind == switchgear.Shed && !o.Once && !o.Unsigned) {
 		o.Take(t)
+		o.Resume(t)
 	}
 }

@@ -55,6 +55,9 @@ func (g *Gateway) choose(m *client.Motion) (string, error) {
 	if step.Is(m.GetBody()) {
 		return g.chooseOnStep(m)
 	}
+	if step.IsDirective(m.GetBody()) {
+		return g.chooseOnDirective(m)
+	}
 	q := g.questionFor(string(m.GetBody()))
 	switch validFor := m.GetExpires().AsTime().Sub(m.GetDeadline().AsTime()); {
 	case q == nil || (q.point == nil && !q.namesBreaker) || !slices.Contains(g.authorities, m.GetAuthority()):
@@ -65,8 +68,10 @@ func (g *Gateway) choose(m *client.Motion) (string, error) {
 		return "", fmt.Errorf("the motion asks for %v in force, and valid_for is %v", validFor, q.validFor)
 	case q.namesBreaker && !g.byOperator(m):
 		return "", errNoOperator
+	case q.namesBreaker && g.standsDownIn(m.GetAuthority()):
+		return q.otherwise, nil
 	case q.namesBreaker:
-		return g.voteOnClose()
+		return g.voteOnClose("close", q.otherwise)
 	}
 	value, err := q.point.read()
 	if err != nil {
@@ -84,6 +89,9 @@ func (g *Gateway) choose(m *client.Motion) (string, error) {
 		return q.otherwise, nil
 	}
 	if err == nil && (q.restoring() || (q.takesBack(option) && !q.reserve)) {
+		if g.standsDownIn(m.GetAuthority()) {
+			return q.otherwise, nil
+		}
 		return unlessSag(g.sagQuestions(q.subject), option, q.otherwise)
 	}
 	return option, err

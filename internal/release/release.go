@@ -4,13 +4,13 @@ package release
 import "runtime/debug"
 
 // version is that of the changelog's first section. packaging/release sets it to the package's.
-var version = "6"
+var version = "7"
 
 // This release can keep to any stored format from the oldest to the newest. packaging/release publishes both. Whatever a release
 // stores that the oldest lacks, it may store only once the manifest's Switch.Format has reached the format that has it.
 const (
 	OldestFormat = 5
-	NewestFormat = 5
+	NewestFormat = 6
 )
 
 // Version returns the release's name, as a manifest has it.

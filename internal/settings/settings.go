@@ -37,11 +37,16 @@ func Read(path string, into any) error {
 	if err != nil {
 		return err
 	}
+	return Decode(path, data, into)
+}
+
+// Decode is Read for a file whose text is at hand.
+func Decode(path string, data []byte, into any) error {
 	lines := slices.Collect(bytes.Lines(data))
 	if at := slices.IndexFunc(lines, func(line []byte) bool { return !utf8.Valid(line) || bytes.ContainsRune(line, 0) }); at >= 0 {
 		return fmt.Errorf("%s:%d: this is not UTF-8 text: save the file as UTF-8", path, at+1)
 	}
-	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(into)
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown key %s", path, line, strings.Join(unknown.Errors[0].Key(), "."))

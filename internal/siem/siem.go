@@ -1,4 +1,4 @@
-// Package siem marks the log lines that are meant for a SIEM. docs/events.md lists them.
+// Package siem marks the log lines that are meant for a SIEM. spec/events.md lists them.
 package siem
 
 import (
@@ -15,6 +15,7 @@ const (
 	Dispatch          Name = "dispatch"
 	Quarantine        Name = "quarantine"
 	Twin              Name = "twin"
+	Suspicion         Name = "suspicion"
 	Manifest          Name = "manifest"
 	CredentialRefused Name = "credential_refused"
 	Order             Name = "order"

@@ -27,6 +27,7 @@ func localCommand() *cobra.Command {
 	flags.IntVar(&plan.Spec.SeatsPerMachine, "seats", plan.Spec.SeatsPerMachine, "hosts of each group in each electorate")
 	flags.StringSliceVar(&plan.Spec.Attacks, "attacks", plan.Spec.Attacks, "an intruder for each")
 	flags.IntVar(&plan.Rate, "rate", plan.Rate, "messages a second from each host")
+	flags.Uint64Var(&plan.Spec.Seed, "seed", plan.Spec.Seed, "draws the links, the electorates and the agents' choices")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		return runPlan(c, plan, *bin, args[0])
 	}
@@ -115,9 +116,6 @@ func patience(c *cobra.Command) time.Duration {
 
 func conclude(c *cobra.Command, report judge.Report, examples int, logs string) error {
 	if patience(c) > 0 {
-		timed := slices.DeleteFunc(slices.Clone(report.Verdicts), func(v judge.Verdict) bool { return !v.Timed })
-		judge.Report{Counts: []string{"These checks have time limits, and do not count in this run:"}, Verdicts: timed}.Print(c.OutOrStdout(), examples)
-		fmt.Fprintln(c.OutOrStdout(), "These count:")
 		report = report.Untimed()
 	}
 	report.Print(c.OutOrStdout(), examples)

@@ -19,6 +19,9 @@ const withdrawal = ". If another change cannot wait, such as a revocation, delet
 // anyway is the way past a refusal that only spares the mesh a wait.
 const anyway = ". Or publish it with --anyway, although rounds and orders may then wait"
 
+// ErrNotTaken is for a manifest that a host would have been the only one to hold.
+var ErrNotTaken = errors.New("no neighbour has shown that it has taken it")
+
 type adminService struct{ *Server }
 
 func (s adminService) InstallManifest(
@@ -44,7 +47,10 @@ func (s adminService) InstallManifest(
 		if err != nil {
 			return nil, err
 		}
-		err = s.loop.Install(r.Msg.GetFile())
+		err = s.loop.Publish(ctx, r.Msg.GetFile())
+	}
+	if errors.Is(err, ErrNotTaken) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	if err != nil && !errors.Is(err, manifest.ErrHeld) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

@@ -80,7 +80,7 @@ func (v authorityView) addVoters(e *manifest.Electorate) {
 	for _, member := range e.Members {
 		if v.node.Quarantine.Quarantined(member.Host) {
 			v.Quarantined++
-		} else if v.suspects[member.Host] != "" {
+		} else if v.isSuspect(member.Host) {
 			v.Suspect++
 		}
 	}

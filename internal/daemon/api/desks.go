@@ -13,8 +13,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/dispatch"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -92,9 +95,12 @@ func (s *Server) runRoom(ctx context.Context, staff staff, listen ListenFunc, co
 	room.Run(ctx)
 }
 
-// shedding returns the view of each desk.
+// shedding returns the view of each desk, with its reminders among its concerns.
 func (s *Server) shedding() []*qmeshv1.SheddingView {
 	response, _ := inRoom(s, &qmeshv1.SheddingRequest{}, (*dispatch.Room).Shedding) // It fails only if there is none.
+	for _, v := range response.GetAuthorities() {
+		v.Concerns = append(v.Concerns, v.GetReminders()...)
+	}
 	return response.GetAuthorities()
 }
 
@@ -114,6 +120,16 @@ func (s dispatchService) Order(ctx context.Context, r *connect.Request[qmeshv1.O
 	}
 	return respond(inRoom(s.Server, r.Msg, func(room *dispatch.Room, order *qmeshv1.OrderRequest) (*qmeshv1.OrderResponse, error) {
 		return room.Order(ctx, who.name, order)
+	}))
+}
+
+func (s dispatchService) Direct(ctx context.Context, r *connect.Request[qmeshv1.DirectRequest]) (*connect.Response[qmeshv1.DirectResponse], error) {
+	who := callerOf(ctx)
+	if err := who.may(agentRole); err != nil {
+		return nil, err
+	}
+	return respond(inRoom(s.Server, r.Msg, func(room *dispatch.Room, request *qmeshv1.DirectRequest) (*qmeshv1.DirectResponse, error) {
+		return room.Direct(ctx, who.name, request)
 	}))
 }
 
@@ -137,6 +153,41 @@ func (s dispatchService) Outages(_ context.Context, r *connect.Request[qmeshv1.O
 	return respond(inRoom(s.Server, r.Msg, (*dispatch.Room).Outages))
 }
 
+func (s dispatchService) Acknowledge(ctx context.Context, r *connect.Request[qmeshv1.AcknowledgeRequest]) (*connect.Response[qmeshv1.AcknowledgeResponse], error) {
+	who := callerOf(ctx)
+	if err := who.may(agentRole); err != nil {
+		return nil, err
+	}
+	return respond(inRoom(s.Server, r.Msg, func(room *dispatch.Room, request *qmeshv1.AcknowledgeRequest) (*qmeshv1.AcknowledgeResponse, error) {
+		return room.Acknowledge(who.name, request)
+	}))
+}
+
+func (s dispatchService) Reports(ctx context.Context, r *connect.Request[qmeshv1.ReportsRequest], stream *connect.ServerStream[qmeshv1.ReportsResponse]) error {
+	who := callerOf(ctx)
+	if err := who.may(agentRole); err != nil {
+		return err
+	}
+	_, err := inRoom(s.Server, r.Msg, func(room *dispatch.Room, _ *qmeshv1.ReportsRequest) (*struct{}, error) {
+		return nil, room.Reports(ctx, who.name, stream.Send)
+	})
+	return err
+}
+
+func (s dispatchService) SignWord(ctx context.Context, r *connect.Request[qmeshv1.SignWordRequest]) (*connect.Response[qmeshv1.SignWordResponse], error) {
+	who, claim := callerOf(ctx), r.Msg.GetClaim()
+	if err := who.may(agentRole); err != nil {
+		return nil, err
+	}
+	if len(claim) != len(keys.Hash{}) {
+		return nil, refuse(connect.CodeInvalidArgument, "a claim has %d bytes, not %d", len(keys.Hash{}), len(claim))
+	}
+	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.SignWordResponse, error) {
+		signature := n.Env.Signer.Sign(step.WordDigest(n.Env.Manifest().NetworkID(), who.name, keys.Hash(claim)))
+		return &qmeshv1.SignWordResponse{Signature: signature[:]}, nil
+	}))
+}
+
 var feederTroubles = map[qmeshv1.FeederView_State]string{
 	qmeshv1.FeederView_STATE_FAILED_TO_OPEN: "failed_to_open", qmeshv1.FeederView_STATE_FAILED_TO_CLOSE: "failed_to_close", qmeshv1.FeederView_STATE_SILENT: "silent",
 }
@@ -156,6 +207,10 @@ func (r *readings) addShedding(views []*qmeshv1.SheddingView) {
 		add("unsure", "1 if this host may not know the newest order. The megawatts are then absent.", oneIf(v.GetUnsure()))
 		add("lapsed", "1 if the order has lapsed, so that nothing more is switched.", oneIf(v.GetLapsed()))
 		add("watch_only", "1 if no gateway sends commands, so that the figures are what would have happened.", oneIf(v.GetWatchOnly()))
+		add("halted", "1 if a stand-down has ended the order, so that nothing more is switched.", oneIf(v.GetHalted()))
+		for _, down := range v.GetStandDowns() {
+			r.add("dispatch_stands_down", "1 for each dispatcher who has stood the authority down.", 1, "authority", "dispatcher", v.GetAuthority(), down.GetDispatcher())
+		}
 		for _, gateway := range v.GetDiffering() {
 			r.add("dispatch_gateway_differs", "1 for each gateway whose file differs from the signed feeder table.", 1, "authority", "gateway", v.GetAuthority(), gateway)
 		}

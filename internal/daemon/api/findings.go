@@ -64,6 +64,8 @@ func (v authorityView) words(f watch.Finding) string {
 		return fmt.Sprintf("too few of its %d voting hosts are left for a quorum, so the old electorate votes on", v.GetHosts())
 	case watch.NoQuorum:
 		return fmt.Sprintf("too few of its %d voting hosts are left for a quorum", v.GetHosts())
+	case watch.NothingHeard:
+		return "this host hears nothing from its hosts, so it cannot tell whether voting goes on. A relay may be dropping: ask another host"
 	case watch.NoSpare:
 		return "the loss of one more voting host can stop its rounds"
 	}

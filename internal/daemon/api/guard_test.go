@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +68,8 @@ func TestBadCallsAreRefusedWithTheirCause(t *testing.T) {
 			{agent, "AgentService/Poll", `{"results": true, "waitMs": 60001}`, 400, "at most 60000"},
 			{agent, "AgentService/ListSlots", `{"authority": "main", "limit": 513}`, 400, "at most 512"},
 			{agent, "AgentService/GetResult", `{"authority": "main", "slot": "18446744073709551615"}`, 400, "slots"},
+			{agent, "AgentService/ChallengeVoters", `{"authority": "main", "count": 1}`, 400, "16 bytes"},
+			{agent, "AgentService/ChallengeVoters", `{"authority": "main", "count": 8193, "nonce": "AAAAAAAAAAAAAAAAAAAAAA=="}`, 400, "1 to 8192"},
 			{agent, "AgentService/GetResult", `{"authority": "main"}`, 400, "holds no result"},
 			{agent, "AgentService/Export", `{"round": {"authority": "main", "slot": "18446744073709551000"}}`, 400, "no certified outcome"},
 			{viewer, "OperatorService/Route", `{"from": "a", "to": "z"}`, 404, "no host"},
@@ -239,7 +242,7 @@ func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
 		await("/metrics", 200, `qmesh_hosts{state="removed"} 1`, `qmesh_host_quarantined{host="d"} 1`, `qmesh_authority_spare_hosts{authority="main"} 0`)
 		_, page := hosttest.HTTP(mesh.Socket("a"), http.MethodGet, "/metrics", viewer, "")
 		for _, name := range regexp.MustCompile(`qmesh_\w+`).FindAll(checked(os.ReadFile("../../../packaging/alerts.yml"))(t), -1) {
-			if !bytes.Contains(page, name) {
+			if !bytes.Contains(page, name) && !slices.Contains(ofSuspects, string(name)) {
 				t.Errorf("an alert uses %s, which no host exports", name)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch/suspect"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -32,33 +33,14 @@ var faults = []struct {
 
 // survey is what one host knows of each host of the mesh, at one moment.
 type survey struct {
-	node  *node.Node
-	watch *watch.Watch
-	// suspects holds the reason for each suspicion.
-	suspects map[core.HostID]string
+	node     *node.Node
+	watch    *watch.Watch
+	suspects *suspect.Ranking
 }
 
 func (s *Server) survey(n *node.Node) survey {
 	s.watch.Refresh()
-	v := survey{n, s.watch, map[core.HostID]string{}}
-	if s.watch.LostLately() {
-		return v
-	}
-	suspect := func(host core.HostID, reason string) {
-		if s.watch.Lossy() {
-			reason += "; hosts or links are down, or were lately, which may explain that"
-		}
-		v.suspects[host] = reason
-	}
-	for _, found := range slices.Concat(n.Routes.Suspects(), n.Gather.Suspects()) {
-		if found.Host == found.Peer {
-			suspect(found.Host, strings.TrimPrefix(found.String(), "suspect: "))
-		}
-	}
-	for _, host := range n.Witness.Suspects() {
-		suspect(host, "it has not met this host's audit challenges")
-	}
-	return v
+	return survey{n, s.watch, s.watch.Suspects()}
 }
 
 // state gives the gravest state that applies.
@@ -80,8 +62,10 @@ func (s survey) state(host core.HostID) qmeshv1.HostView_State {
 		return qmeshv1.HostView_STATE_CUT_OFF
 	case s.watch.Report(host).Faults.StopVoting():
 		return qmeshv1.HostView_STATE_CANNOT_VOTE
-	case s.suspects[host] != "":
+	case s.isSuspect(host):
 		return qmeshv1.HostView_STATE_SUSPECT
+	case len(s.watch.Report(host).Silent) > 0:
+		return qmeshv1.HostView_STATE_AGENTS_SILENT
 	}
 	return qmeshv1.HostView_STATE_OK
 }
@@ -119,7 +103,7 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 	case qmeshv1.HostView_STATE_DOWN, qmeshv1.HostView_STATE_CUT_OFF:
 		view.Reason, view.Basis, view.Since = s.handicap(host), qmeshv1.Basis_BASIS_CLAIMED, timestamppb.New(s.watch.Outage(host).Since)
 	default:
-		view.Reason, view.Basis = cmp.Or(s.handicap(host), s.suspects[host], s.unwitnessed(host), s.silentAgents(host)), qmeshv1.Basis_BASIS_CLAIMED
+		view.Reason, view.Basis = cmp.Or(s.handicap(host), s.unwitnessed(host), s.silentAgents(host)), qmeshv1.Basis_BASIS_CLAIMED
 	}
 	if state := view.GetState(); state == qmeshv1.HostView_STATE_TWIN || state == qmeshv1.HostView_STATE_CONFINED {
 		view.Down = s.watch.Reach(host) == watch.Down
@@ -127,6 +111,7 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 			view.Reason += " Now " + handicap + "."
 		}
 	}
+	s.addSuspicion(view, host)
 	s.addEvidence(view, host)
 	return view
 }
@@ -181,6 +166,9 @@ func (s survey) views(troubledOnly bool) (views []*qmeshv1.HostView) {
 func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 	list := func(words string, names []string) {
 		if len(names) > 0 {
+			if len(names) == 1 {
+				words = strings.Replace(words, "pairs of", "pair of", 1)
+			}
 			concerns = append(concerns, fmt.Sprintf("%d %s: %s", len(names), words, some(names)))
 		}
 	}
@@ -193,7 +181,6 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 		{qmeshv1.HostView_STATE_TWIN, "with a twin alarm"},
 		{qmeshv1.HostView_STATE_DOWN, "down"},
 		{qmeshv1.HostView_STATE_CUT_OFF, "cut off from this host"},
-		{qmeshv1.HostView_STATE_SUSPECT, "suspect"},
 	} {
 		var names []string
 		for _, host := range troubled {
@@ -203,6 +190,8 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 		}
 		list(kind.words, names)
 	}
+	list("suspect, in rank (see qmesh suspects)", s.suspectNames())
+	list("accusing many hosts, and perhaps lying", s.accuserNames())
 	list("whose earlier key is proved guilty, and that await readmission or revocation, and vote meanwhile", s.unsettled())
 	var archivers []string
 	for _, host := range s.node.Env.Manifest().Archivers {
@@ -215,6 +204,7 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 		list(fmt.Sprintf("reporting %q", kind.words), s.withFault(kind.fault))
 	}
 	list("pairs of neighbours whose link is down", s.pairNames(s.watch.LinksDown()))
+	list("pairs of neighbours whose link carries under a quarter of its declared rate", s.pairNames(s.watch.LinksSlow()))
 	list("pairs of neighbours whose clocks differ", s.pairNames(s.watch.ClocksApart()))
 	return concerns
 }

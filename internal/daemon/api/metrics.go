@@ -87,6 +87,9 @@ func (m *metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (m *metrics) read(ctx context.Context) (readings, error) {
 	s := m.server
+	if err := s.look(ctx, (*watch.Watch).HeardEnough); err != nil {
+		return nil, err
+	}
 	status, err := s.status(ctx, 1)
 	if err != nil {
 		return nil, err
@@ -97,6 +100,8 @@ func (m *metrics) read(ctx context.Context) (readings, error) {
 		read.addHandovers(n)
 		read.addConflicts(survey{node: n, watch: s.watch})
 		read.addTraffic(n)
+		read.addNeighbours(n)
+		read.addSuspects(s.survey(n))
 		read.addReleases(n)
 		return read, nil
 	})
@@ -150,6 +155,12 @@ func (r *readings) addStatus(s *qmeshv1.StatusResponse) {
 	r.add("links", "This host's links in the manifest.", float64(s.GetLinks()))
 	r.add("links_up", "This host's links that are connected.", float64(s.GetLinksUp()))
 	r.add("mesh_links_down", "Links anywhere that are down between running hosts.", float64(len(s.GetLinksDown())))
+	for _, link := range s.GetLinksDown() {
+		r.add("link_down", "1 for each link that is down between running hosts.", 1, "a", "b", link.GetA(), link.GetB())
+	}
+	for _, host := range s.GetAvoided() {
+		r.add("host_avoided", "1 for each host that the manifest has routes go round.", 1, "host", host)
+	}
 	days := math.Inf(1)
 	if s.DiskDaysLeft != nil {
 		days = s.GetDiskDaysLeft()
@@ -158,6 +169,7 @@ func (r *readings) addStatus(s *qmeshv1.StatusResponse) {
 	hosts := map[qmeshv1.HostView_State]int{}
 	for _, host := range s.GetTroubled() {
 		hosts[host.GetState()]++
+		r.add("host_state", "1 for each host that is not ok.", 1, "host", "state", host.GetName(), stateLabel(host.GetState()))
 		if host.GetDown() {
 			hosts[qmeshv1.HostView_STATE_DOWN]++
 		}
@@ -165,8 +177,38 @@ func (r *readings) addStatus(s *qmeshv1.StatusResponse) {
 			r.add("host_quarantined", "1 for each host that this one holds a proof against.", 1, "host", host.GetName())
 		}
 	}
-	for state := qmeshv1.HostView_STATE_SUSPECT; state <= qmeshv1.HostView_STATE_CANNOT_VOTE; state++ {
-		r.add("hosts", "Hosts in each state other than ok, as this host sees them.", float64(hosts[state]), "state", strings.ToLower(strings.TrimPrefix(state.String(), "STATE_")))
+	for state := qmeshv1.HostView_STATE_SUSPECT; state <= qmeshv1.HostView_STATE_AGENTS_SILENT; state++ {
+		r.add("hosts", "Hosts in each state other than ok, as this host sees them.", float64(hosts[state]), "state", stateLabel(state))
+	}
+}
+
+func stateLabel(state qmeshv1.HostView_State) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "STATE_"))
+}
+
+func (r *readings) addSuspects(hosts survey) {
+	m := hosts.node.Env.Manifest()
+	for _, found := range hosts.suspects.Suspects {
+		if hosts.node.Quarantine.Quarantined(found.Host) {
+			continue
+		}
+		name := m.Hosts[found.Host].Name
+		r.add("suspect_level", "For each suspect of the last day: 0 ended, 1 seen once, 2 repeated, 3 confirmed.", float64(found.Level), "host", name)
+		r.add("suspect_reporters", "The hosts that have reported it in the last day.", float64(len(found.Reports)), "host", name)
+		r.add("suspect_age_seconds", "How long ago it was last seen to do harm.", hosts.node.Env.Wall().Sub(found.Last).Seconds(), "host", name)
+	}
+	for _, accuser := range hosts.suspects.Accusers {
+		r.add("accuser_alone", "For each host that names over eight suspects: how many of those only such hosts name.", float64(accuser.Alone), "host", m.Hosts[accuser.Host].Name)
+	}
+}
+
+func (r *readings) addNeighbours(n *node.Node) {
+	for _, host := range n.Env.Manifest().Neighbours(n.Env.Self) {
+		name, sent := n.Env.Manifest().Hosts[host].Name, n.Relay.Conduct(host)
+		r.add("neighbour_up", "1 if this host hears the neighbour.", oneIf(n.Watch.Hears(host)), "neighbour", name)
+		r.add("neighbour_bytes_total", "Bytes received from the neighbour.", float64(sent.Bytes), "neighbour", name)
+		r.add("neighbour_packets_total", "Packets received from the neighbour.", float64(sent.Packets), "neighbour", name)
+		r.add("neighbour_junk_total", "Its frames that were refused, and its packets that were replays or for no port.", float64(sent.Refused+sent.Replayed+sent.Stray), "neighbour", name)
 	}
 }
 

@@ -10,9 +10,11 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -54,6 +56,11 @@ func (s *Server) readiness(n *node.Node) *qmeshv1.ReadyResponse {
 	} else if s.watch.Isolated() {
 		reasons = append(reasons, "the manifest gives it no link")
 	}
+	for id, a := range n.Env.Manifest().Authorities {
+		if l := s.watch.Ledger(manifest.AuthorityID(id)); l.Followed() && l.Unheard() {
+			reasons = append(reasons, "its links are up, but it hears nothing from the hosts of "+a.Name)
+		}
+	}
 	if behind := s.watch.ClockError().Round(10 * time.Millisecond); behind > 0 {
 		reasons = append(reasons, fmt.Sprintf("its clock is %v behind its neighbours' clocks", behind))
 	} else if behind < 0 {
@@ -89,6 +96,11 @@ func (s operatorService) Counters(ctx context.Context, _ *connect.Request[qmeshv
 }
 
 func (s operatorService) Hosts(ctx context.Context, r *connect.Request[qmeshv1.HostsRequest]) (*connect.Response[qmeshv1.HostsResponse], error) {
+	if !r.Msg.GetNear() {
+		if err := s.look(ctx, (*watch.Watch).HeardEnough); err != nil {
+			return nil, err
+		}
+	}
 	var census upgrade.Census
 	if r.Msg.GetReleases() {
 		var err error

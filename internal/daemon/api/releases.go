@@ -1,8 +1,6 @@
 package api
 
 import (
-	"slices"
-
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -51,12 +49,4 @@ func (r *readings) addReleases(n *node.Node) {
 var errLeaving = refuse(connect.CodeUnavailable, "nothing was opened: this host is switching to another release, so try again in a moment")
 
 // turnProposalsAway answers those that wait. A proposer whose call was cut off would have to learn what became of its slots before it tried again.
-func (s *Server) turnProposalsAway() {
-	s.leaving = true
-	for _, q := range s.proposals {
-		for _, p := range slices.Clone(q.waiting) {
-			p.cancel()
-			p.done(nil, errLeaving)
-		}
-	}
-}
+func turnProposalsAway(n *node.Node) { n.Proposals.Close(errLeaving) }

@@ -63,17 +63,20 @@ var openWhileUnsure = []string{
 	qmeshv1connect.AdminServiceInstallManifestProcedure,
 }
 
-const unsureWords = "this host has booted, or its data folder is new or old or its key file has changed, so it refuses its agents and takes no credential until a neighbour has said " +
-	"whether any was replaced: start a neighbour, give it a new one with `qmesh manifest publish`, or end all its credentials with `qmesh credential --all --replace`"
+const unsureWords = "this host has booted, or its data folder is new or old or its key file has changed, so it refuses its agents and takes no credential until its neighbours have said " +
+	"whether any was replaced: start them, change them with `qmesh manifest publish`, or end all its credentials with `qmesh credential --all --replace`"
 
 func credentialConcerns(n *node.Node) []string {
 	if n.Escrow.Sure() {
 		return nil
 	}
+	if missing := n.Escrow.Missing(); len(missing) > 0 {
+		return []string{unsureWords + ". It has no answer from " + n.Env.Manifest().HostNames(missing)}
+	}
 	return []string{unsureWords}
 }
 
-// awaitSure refuses a call while the host has a blank or restored folder and no neighbour has answered: an old key file may have revived its credential.
+// awaitSure refuses a call while the host has a blank or restored folder and its neighbours have not answered: an old key file may have revived its credential.
 func (s *Server) awaitSure(ctx context.Context) error {
 	select {
 	case <-s.sure:

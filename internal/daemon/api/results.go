@@ -48,6 +48,11 @@ func awaitRead[T any](ctx context.Context, s *Server, authority string, kind rea
 // it on the loop. Slot 0 is the latest of which this host holds a result, or has been told if it takes no part.
 func readRound[T any](ctx context.Context, s *Server, authority string, slot uint64, answer func(*node.Node, *round.Result) (T, error)) (T, error) {
 	var none T
+	if slot == 0 {
+		if err := s.lookIfFar(ctx, authority); err != nil {
+			return none, err
+		}
+	}
 	return awaitRead(ctx, s, authority, readKind{}, func(n *node.Node, done func(T, error)) {
 		id, slot, err := findRound(n, authority, slot)
 		if err != nil {

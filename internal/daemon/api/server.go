@@ -61,8 +61,8 @@ func requestLimit(path string) int {
 
 // Host is the way into one incarnation of a host.
 type Host interface {
-	// Install checks, stores and adopts a signed manifest. It is called off the loop.
-	Install(file []byte) error
+	// Publish checks, stores and adopts a signed manifest, or fails with ErrNotTaken. It is called off the loop.
+	Publish(ctx context.Context, file []byte) error
 	// Chain returns the newest manifests.
 	Chain() *manifest.Chain
 	// Do queues f on the host's loop and returns at once. f is dropped if the incarnation ends first.
@@ -84,27 +84,26 @@ type Server struct {
 	keyFile   keyFile
 	desks     desks
 	exchanges exchanges
+	impacts   impacts
 	// now is the loop's clock, which any goroutine may read. It is set before the first call is served.
 	now func() time.Duration
 
 	// The rest belongs to the loop.
-	book      *credential.Book
-	escrow    *escrow.Escrow
-	feed      *feed
-	pipes     loopPipes
-	watch     *watch.Watch
-	diskDays  *float64          // How long the disk lasts, if that is known and finite.
-	troubles  map[string]string // By setting.
-	proposals map[manifest.AuthorityID]*proposalQueue
+	book     *credential.Book
+	escrow   *escrow.Escrow
+	feed     *feed
+	pipes    loopPipes
+	watch    *watch.Watch
+	diskDays *float64          // How long the disk lasts, if that is known and finite.
+	troubles map[string]string // By setting.
 	// An agent comes back from its proposals with Describe.
 	described comebacks
 	senders   senders
-	leaving   bool
 }
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
-	s := &Server{loop: loop, sure: make(chan struct{}), shares: newShares(), troubles: map[string]string{}, proposals: map[manifest.AuthorityID]*proposalQueue{}}
+	s := &Server{loop: loop, sure: make(chan struct{}), shares: newShares(), troubles: map[string]string{}}
 	s.exchanges.open, s.described = map[manifest.AgentID][]*openExchange{}, comebacks{}
 	s.senders.latest = map[manifest.AgentID]sender{}
 	s.keyFile.folder, s.keyFile.secret = folder, secret
@@ -116,7 +115,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
 		n.Watch.Start()
-		n.Env.Leaving.Watch(s.turnProposalsAway)
+		n.Env.Leaving.Watch(func() { turnProposalsAway(n) })
 		s.feed, s.watch, s.escrow, s.now = newFeed(n), n.Watch, n.Escrow, n.Env.Now
 		s.pipes.watch(n)
 		s.awaitManifests(n.Env)

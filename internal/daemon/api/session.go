@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -250,7 +251,7 @@ func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest)
 
 func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Call) {
 	token := call.GetCredential()
-	p := &proposal{call: s.call, who: who, request: call.GetPropose(), patient: call.GetKeepWaiting(), done: func(opened *qmeshv1.ProposeResponse, err error) {
+	done := func(opened *qmeshv1.ProposeResponse, err error) {
 		delete(s.running, id)
 		if err != nil {
 			s.server.logDenial(s.conn, who, token, err)
@@ -258,16 +259,17 @@ func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Cal
 			return
 		}
 		s.reply(&qmeshv1.Reply{Id: id, Response: &qmeshv1.Reply_Propose{Propose: opened}})
-	}}
+	}
+	p := &proposal{call: s.call, who: who}
 	now := n.Env.Now()
-	p.agent, p.made = who.agent, madeBy(call.GetWrittenMs(), now)
+	p.agent, p.Patient, p.made = who.agent, call.GetKeepWaiting(), madeBy(call.GetWrittenMs(), now)
 	age := mailbox.Since(call.GetWrittenMs(), now)
 	if wait := call.GetGiveUpMs(); wait > 0 {
-		p.until = max(now-age+time.Duration(wait)*time.Millisecond, 1)
+		p.Until = max(now-age+time.Duration(wait)*time.Millisecond, 1)
 	}
-	if age > stallGap { // It has waited to be read, so its cancel may be right behind it.
-		p.notBefore = now + stallGap
+	if age > intake.StallGap { // It has waited to be read, so its cancel may be right behind it.
+		p.NotBefore = now + intake.StallGap
 	}
-	s.running[id] = p.cancel
-	s.server.submit(n, p)
+	s.running[id] = p.Cancel
+	s.server.submit(n, p, call.GetPropose(), done)
 }

@@ -110,6 +110,7 @@ type share struct {
 type readKind struct {
 	authority manifest.AuthorityID
 	listing   bool
+	challenge bool
 }
 
 func (s *share) turnsFor(kind readKind) chan struct{} {

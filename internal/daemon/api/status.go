@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -24,7 +25,38 @@ func (s operatorService) Status(ctx context.Context, r *connect.Request[qmeshv1.
 	if rounds > maxRounds {
 		return nil, refuse(connect.CodeInvalidArgument, "a status holds at most %d rounds of each authority, not %d", maxRounds, rounds)
 	}
+	if !r.Msg.GetNear() {
+		if err := s.look(ctx, (*watch.Watch).HeardEnough); err != nil {
+			return nil, err
+		}
+	}
 	return respond(s.status(ctx, rounds))
+}
+
+// look has all hosts report to this one, and waits until enough of them have.
+func (s *Server) look(ctx context.Context, enough func(*watch.Watch) bool) error {
+	for {
+		heard, err := onLoop(ctx, s, func(*node.Node) (bool, error) {
+			s.watch.Look()
+			return enough(s.watch), nil
+		})
+		if heard || err != nil {
+			return err
+		}
+		time.Sleep(askingStep)
+	}
+}
+
+// lookIfFar is for a question about an authority of whose rounds this host may hear nothing unasked. It leaves a bad name to the caller.
+func (s *Server) lookIfFar(ctx context.Context, authority string) error {
+	far, err := onLoop(ctx, s, func(n *node.Node) (bool, error) {
+		id, known := n.Env.Manifest().AuthorityByName(authority)
+		return known && !s.watch.Ledger(id).Near(), nil
+	})
+	if !far || err != nil {
+		return err
+	}
+	return s.look(ctx, (*watch.Watch).HeardAll)
 }
 
 // status takes one event of the loop for each authority, so that a watcher never holds up a round for long.
@@ -91,7 +123,11 @@ func (s *Server) hostStatus(hosts survey) *qmeshv1.StatusResponse {
 	for _, link := range s.watch.LinksDown() {
 		status.LinksDown = append(status.LinksDown, &qmeshv1.Link{A: m.Hosts[link.A].Name, B: m.Hosts[link.B].Name})
 	}
-	status.SuspectsUnknown, status.Informed = s.watch.LostLately(), s.watch.Informed()
+	status.Informed, status.OutOfTouch = s.watch.Informed(), s.watch.OutOfTouch()
+	status.SuspectsUnknown, status.Avoided = !status.GetInformed() || status.GetOutOfTouch(), hostNames(m, m.Avoided)
+	for _, found := range hosts.suspects.Suspects {
+		status.Suspects = append(status.Suspects, hosts.suspectView(found.Host))
+	}
 	status.Concerns = s.withTroubles(slices.Concat(hosts.concerns(status.GetTroubled()), historyConcerns(hosts), releaseConcerns(n), credentialConcerns(n)))
 	return status
 }

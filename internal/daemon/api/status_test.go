@@ -41,6 +41,7 @@ func TestFirstStatusOnAnOutsiderAfterAMoveWhoseOldVotersHaveGoneHasNoDoubt(t *te
 		admin := client.Service(conn, checked(credential.Open(mesh.Folder("a")))(t).Operator(), qmeshv1connect.NewAdminServiceClient)
 		checked(admin.InstallManifest(hosttest.Context(t), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()})))(t)
 		time.Sleep(30 * time.Second)
+		hosttest.KeepVoting(t, mesh.Agent("d"), mesh.Agent("e"), mesh.Agent("f"))
 		for _, host := range []string{"a", "b", "c"} {
 			mesh.Stop(host)
 		}

@@ -23,6 +23,9 @@ import (
 )
 
 func (s operatorService) Why(ctx context.Context, r *connect.Request[qmeshv1.WhyRequest]) (*connect.Response[qmeshv1.WhyResponse], error) {
+	if err := s.lookIfFar(ctx, r.Msg.GetAuthority()); err != nil {
+		return nil, err
+	}
 	return respond(readRound(ctx, s.Server, r.Msg.GetAuthority(), r.Msg.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.WhyResponse, error) {
 		e := explanation{node: n, watch: s.watch, round: result, WhyResponse: &qmeshv1.WhyResponse{Result: resultMessage(n, result, false)}}
 		if !n.Rounds.Serves(result.Authority) { // It learned the outcome only by asking, so its own times say nothing of the round.

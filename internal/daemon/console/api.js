@@ -13,8 +13,13 @@
  * @typedef {{name: string, acting: string, hosts: number, spare: number, spareUnknown: boolean, followed: boolean, quiet: boolean, stopped: string, mayHaveStopped: string, deadlineMs: number,
  *   periodNs: string, offsetNs: string, marks: MarkView[], incidents: IncidentView[], missing: string[], concerns: string[]}} AuthorityView
  * @typedef {{a: string, b: string}} LinkView
+ * @typedef {{by: string, first: string, last: string, saw: string, alike: string[]}} ReportView
+ * @typedef {{name: string, spareNow: number, spareIfStopped: number, spareIfRevoked: number}} SparesView
+ * @typedef {{unknown: string, cutOff: string[], authorities: SparesView[], next: {why: string, command: string}[]}} ImpactView
+ * @typedef {{name: string, suspicion: string, state: string, first: string, last: string, alike: string[], reporters: number, reports: ReportView[], avoided: boolean, impact?: ImpactView}} SuspectView
  * @typedef {{host: string, network: string, manifest: string, hosts: number, linksUp: number, uptimeS: string, taken: string, readiness: {ready: boolean, reasons: string[]},
- *   troubled: HostView[], linksDown: LinkView[], authorities: AuthorityView[], concerns: string[], suspectsUnknown: boolean}} StatusView
+ *   troubled: HostView[], linksDown: LinkView[], authorities: AuthorityView[], concerns: string[], suspectsUnknown: boolean,
+ *   suspects: SuspectView[], avoided: string[]}} StatusView
  * @typedef {{result: RoundView, findings: {text: string, basis: string}[], seats: SeatView[], missing: string[], missingKnown: boolean, certified: boolean}} WhyView
  */
 

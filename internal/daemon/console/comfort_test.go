@@ -71,7 +71,7 @@ func TestRevokingAHostKeepsItsProofAndShowsWhoIsStranded(t *testing.T) {
 	mesh.Start("c")
 	mesh.Convict("d", "a")
 	page := browsertest.Open(t, console.Address(address, credential))
-	page.Await("#attention", "1 confined: d")
+	page.Await("#attention", "1 quarantined and confined: d")
 
 	draft := mesh.Chain.Latest().Next(time.Now(), "d was broken into")
 	draft.Drop(3)

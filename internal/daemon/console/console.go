@@ -10,7 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/meshmap"
 )
 
-//go:embed index.html console.css console.js api.js panels.js history.js shedding.js
+//go:embed index.html console.css console.js api.js panels.js history.js shedding.js suspects.js
 var files embed.FS
 
 // policy lets the page reach nothing but its own host, and run no script but its own.

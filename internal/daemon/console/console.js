@@ -3,6 +3,7 @@
 /** Keeps the page in step with one host. */
 class MeshConsole {
   static REFRESH_MS = 1000;
+  static IMPACT_MS = 5000;
 
   constructor() {
     /** @type {{network: string, manifest: string, map: MeshMap, index: Map<string, number>} | undefined} */
@@ -15,6 +16,8 @@ class MeshConsole {
     this.host = "";
     /** What was said of the chosen host when it was opened, since a status leaves out those that are ok. @type {HostView | undefined} */
     this.hostView = undefined;
+    /** What is reported of the chosen host, and when that was last asked for. @type {{view?: SuspectView, askedAt: number}} */
+    this.suspect = { askedAt: 0 };
     /** @type {Map<string, ReleasesView | undefined>} */
     this.releases = new Map();
     /** @type {{authority: string, slot: string, reading?: boolean, settled?: boolean} | undefined} */
@@ -81,7 +84,10 @@ class MeshConsole {
     map.paint(map.graph.hosts.map((name) => states.get(name) ?? "ok"), status.authorities.flatMap((a) => index.get(a.acting) ?? []),
       status.linksDown.map(({ a, b }) => ({ a: index.get(a) ?? 0, b: index.get(b) ?? 0, state: "down" })));
     this.showHeader(status);
-    fill(element("#concerns"), [status.troubled, status.concerns, status.suspectsUnknown], () => attentionLines(status, this.open));
+    fill(element("#concerns"), [status.troubled, status.concerns, status.suspectsUnknown, status.avoided], () => attentionLines(status, this.open));
+    element("#suspects").hidden = status.suspects.length === 0;
+    fill(element("#suspects"), status.suspects, () => suspectsPanel(status.suspects, this.open));
+    if (this.host && Date.now() > this.suspect.askedAt + MeshConsole.IMPACT_MS) void this.readSuspect(this.host);
     element("#shedding").hidden = orders.length + elsewhere.length === 0;
     fill(element("#shedding"), [orders, elsewhere], () => [...orders.flatMap((view) => sheddingPanel(view, this.open)), ...elsewhere.map(unseenOrders)]);
     this.showAuthorities(status);
@@ -126,12 +132,13 @@ class MeshConsole {
 
   /** @param {string} host @param {MeshConsole["round"]} round */
   select(host, round) {
-    Object.assign(this, { host, round });
+    Object.assign(this, { host, round, suspect: { askedAt: 0 } });
     element("#detail").hidden = !host && !round;
     this.shade(host, []);
     if (round) this.fillDetail("reading", () => [make("h2", "", `${round.authority}/${round.slot}`), make("p", "hint", "Reading. The host may have to ask the voters.")]);
     this.showDetail();
     if (host) void this.readHost(host).then(() => this.readReleases());
+    if (host) void this.readSuspect(host);
     element("#detail").scrollIntoView({ block: "nearest" });
   }
 
@@ -140,6 +147,16 @@ class MeshConsole {
     /** @type {{hosts: HostView[]}} */
     const { hosts } = await call("OperatorService/Hosts", {}).catch(() => ({ hosts: [] }));
     this.hostView = hosts.find((host) => host.name === name && host.state === "STATE_OK");
+    this.showDetail();
+  }
+
+  /** A host that has left the mesh is refused, and has no such part. @param {string} name */
+  async readSuspect(name) {
+    const { suspect } = this;
+    suspect.askedAt = Infinity;
+    /** @type {{suspects: SuspectView[]}} */
+    const { suspects } = await call("OperatorService/Suspects", { hosts: [name] }).catch(() => ({ suspects: [] }));
+    Object.assign(suspect, { view: suspects[0], askedAt: Date.now() });
     this.showDetail();
   }
 
@@ -170,9 +187,9 @@ class MeshConsole {
     if (!this.host) return;
     const host = [...troubled, this.hostView].find((view) => view?.name === this.host) ?? { name: this.host, state: "STATE_OK", reason: "", basis: "", dependents: [], evidence: false };
     const neighbours = map.graph.links.flatMap(([a, b]) => (a === at || b === at ? map.graph.hosts[a + b - at] : []));
-    this.shade(host.name, host.dependents);
-    const releases = this.releases.get(host.name);
-    this.fillDetail([host, neighbours, releases], () => hostPanel({ ...host, releases }, neighbours, network, this.open));
+    const releases = this.releases.get(host.name), suspect = this.suspect.view;
+    this.shade(host.name, [...host.dependents, ...(suspect?.impact?.cutOff ?? [])]);
+    this.fillDetail([host, neighbours, releases, suspect], () => [...hostPanel({ ...host, releases }, neighbours, network, this.open), ...(suspect ? suspectLines(suspect, this.open) : [])]);
   }
 
   /** @param {NonNullable<MeshConsole["round"]>} round @param {string} network */

@@ -81,7 +81,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	}
 
 	mesh.Convict("d", "a")
-	page.Await("#attention", "verified 1 confined: d")
+	page.Await("#attention", "verified 1 quarantined and confined: d")
 	clickHost(page, "d")
 	page.Await("#detail", "signed two different ballots")
 	page.Await("#detail", "depend on it (1, shaded on the map): e")
@@ -105,7 +105,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	page.Await("#age", "s old")
 	hidden := page.MustEval(`() => {
 		const top = (selector) => document.querySelector(selector).getBoundingClientRect().top;
-		const cells = document.querySelector("tbody tr").cells;
+		const cells = document.querySelector("#authorities tr").cells;
 		const cut = (cell, text) => ((cell.textContent = text), (cell.className = "bad"), cell.scrollWidth > cell.clientWidth && text);
 		return [top("#trouble") < top("aside") + 100 && "the first panel", cut(cells[2], "no quorum"), cut(cells[4], "19 min")].filter(Boolean).join();
 	}`).Str()

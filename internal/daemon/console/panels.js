@@ -74,7 +74,8 @@ const MEANINGS = {
   down: "Rounds and messages go round it. It catches up by itself when it is back.",
   "cut off": "Look for hosts or links between it and this host that are down, or have been revoked.",
   "cannot vote": "It is running and relaying. Its own status says more.",
-  suspect: "Paths avoid it when they can. It keeps its vote, and the suspicion fades.",
+  "agents silent": "Its silent agents count against every option. Start them, and check their credentials.",
+  suspect: "There is no proof, so it keeps its vote. Hosts that lose packets at it avoid it when they can.",
   twin: "It counts once, and the older process is shut out. It is not quarantined.",
   confined: "Quarantined: it has no vote. It still carries signed traffic, because cutting it would strand honest hosts.",
   removed: "Quarantined: it has no vote, and carries nothing.",
@@ -108,25 +109,34 @@ function roundPanel({ result, findings, seats, missing, certified }, network, op
   const parts = [make("h2", "", `${authority}/${slot}: ${word(result.state)}${saved ? `, ${result.winner || word(result.verdict ?? "no winner")}` : ""}${result.late ? " (learned here late)" : ""}`)];
   if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}, in this browser's time zone.`));
   if (result.motion?.body) parts.push(make("p", "motion", "The motion's text: ", make("code", "", bodyText(result.motion.body))));
-  parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", f.text)), ...voteLists(seats));
+  parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", ...withCode(f.text))), ...voteLists(seats));
   if (missing.length) parts.push(make("p", "", "Hosts whose ballot is missing, shaded on the map: ", ...hostLinks(missing, open)));
   if (certified) parts.push(...downloadOffer(saved ? "tally" : "outcome", `${authority}-${slot}`, { round: { authority, slot } }, network));
   return parts;
 }
 
 /** The concerns that only list the hosts in one state. The panel lists those itself, as links. */
-const STATE_CONCERN = /^\d+ (quarantined and removed|quarantined, and still carrying for others|with a twin alarm|down|cut off from this host|suspect): /;
+const STATE_CONCERN = /^\d+ (quarantined and removed|quarantined, and still carrying for others|with a twin alarm|down|cut off from this host|suspect, in rank[^:]*): /;
+
+/** @type {Record<string, string>} */
+const STATE_WORDS = { removed: "quarantined and removed", confined: "quarantined and confined", "agents silent": "with silent agents" };
+
+/** Sets what a host has put in backticks as code. @param {string} text */
+const withCode = (text) => text.split("`").map((part, at) => (at % 2 ? make("code", "", part) : part));
 
 /** @param {StatusView} status @param {Openers} open */
 function attentionLines(status, open) {
   const lines = [];
-  for (const state of ["removed", "confined", "twin", "down", "cut off", "suspect"]) {
+  for (const state of ["removed", "confined", "twin", "down", "cut off", "agents silent"]) {
     const hosts = status.troubled.filter((host) => word(host.state) === state || (host.down && state === "down"));
-    if (hosts.length) lines.push(make("p", "", badge(state === "down" ? "BASIS_CLAIMED" : hosts[0].basis), ` ${hosts.length} ${state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
+    if (hosts.length) lines.push(make("p", "", badge(state === "down" ? "BASIS_CLAIMED" : hosts[0].basis), ` ${hosts.length} ${STATE_WORDS[state] ?? state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
   }
-  lines.push(...status.concerns.filter((text) => !STATE_CONCERN.test(text)).map((text) => make("p", "", text)));
-  if (status.suspectsUnknown) lines.push(make("p", "hint", "So soon after a start or an outage, this host cannot tell whether any relay is suspect."));
+  const suspects = status.suspects.filter(needsAttention).map((suspect) => suspect.name);
+  if (suspects.length) lines.push(make("p", "", badge("BASIS_CLAIMED"), ` ${suspects.length} suspect: `, ...hostLinks(suspects, open)));
+  lines.push(...status.concerns.filter((text) => !STATE_CONCERN.test(text)).map((text) => make("p", "", ...withCode(text))));
+  if (status.suspectsUnknown) lines.push(make("p", "hint", "This host has just started, or is out of touch, so it cannot tell whether any relay is suspect."));
   if (!lines.length) lines.push(make("p", "hint", "No host is quarantined, a twin or a suspect here, and none reports a fault."));
+  if (status.avoided.length) lines.push(make("p", "hint", "Avoided by the manifest: ", ...hostLinks(status.avoided, open)));
   const revoked = status.troubled.filter((host) => host.state === "STATE_RETIRED" && host.evidence).map((host) => host.name);
   return revoked.length ? [...lines, make("p", "hint", "Revoked, with evidence against them: ", ...hostLinks(revoked, open))] : lines;
 }
@@ -138,7 +148,7 @@ function attentionLines(status, open) {
 function votingTrouble(authorities, isolated) {
   /** @param {AuthorityView[]} some */
   const which = (some) => (some.length === 1 ? some[0].name : `${some.length === authorities.length ? "all" : `${some.length} of`} ${authorities.length} authorities`);
-  const stopped = authorities.filter((a) => a.stopped && !isolated), unknown = authorities.filter((a) => a.stopped || a.mayHaveStopped || a.spareUnknown);
+  const stopped = authorities.filter((a) => a.stopped && !isolated), unknown = authorities.filter((a) => a.stopped || a.mayHaveStopped);
   if (stopped.length) return `voting has stopped in ${which(stopped)}`;
   return unknown.length ? `voting may have stopped in ${which(unknown)}` : "";
 }

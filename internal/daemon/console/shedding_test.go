@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
@@ -14,9 +16,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/browsertest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
-func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
+func startWithFeeders(t *testing.T) (mesh *hosttest.Mesh, address, viewer string) {
 	tooltest.Slow(t)
 	t.Parallel()
 	body := sim.Layout("a-b")
@@ -25,11 +29,16 @@ func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
 	for _, name := range []string{"Mill", "Ferry", "Quarry"} {
 		body.Feeders = append(body.Feeders, manifest.Feeder{Name: name, Substation: "b", Device: "rtu", Gateways: []manifest.AgentID{1}, UsualKW: 14_000, Ordered: true})
 	}
-	mesh := hosttest.New(t, body)
-	address, viewer := startWithConsole(t, mesh)
+	mesh = hosttest.New(t, body)
+	address, viewer = startWithConsole(t, mesh)
 	mesh.Start("b")
 	mesh.AwaitReady("a", "b")
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"))
+	return mesh, address, viewer
+}
+
+func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
+	mesh, address, viewer := startWithFeeders(t)
 	order := func(credential string) int {
 		status, _ := hosttest.HTTP(mesh.Socket("a"), "POST", "/qmesh.v1.DispatchService/Order", credential, `{"authority": "main", "mw": 40, "unseen": true}`)
 		return status
@@ -55,6 +64,11 @@ func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
 	page.Await("#detail", "step of an order for 40 MW off")
 	page.Await("#detail", ": Mill")
 	page.Await("#concerns", "13.4 MW of the order are not off")
+	page.MustSetViewport(1280, 720, 1, false)
+	if !page.MustEval(`() => document.querySelector("#authorities tr").getBoundingClientRect().bottom <= document.querySelector("main").getBoundingClientRect().bottom`).Bool() {
+		t.Error("the order has pushed the rounds out of view")
+	}
+	page.Screenshot("console-order")
 	hosttest.Eventually(t, "the same in the metrics", func() bool {
 		_, metrics := hosttest.HTTP(mesh.Socket("a"), "GET", "/metrics", viewer, "")
 		return !slices.ContainsFunc([]string{
@@ -88,6 +102,7 @@ func TestSheddingPanelClaimsNoMoreThanIsKnown(t *testing.T) {
 		`{"rotateS": 15, "stalled": true}`: "carrying the order on. The newest",
 		`{"offMw": 35, "unseenMw": 35}`:    "35 MW are NOT KNOWN",
 
+		`{"standDowns": [{"dispatcher": "day", "given": "2027-01-08T15:03:47Z"}]}`:           "STANDS DOWN, as ordered by day",
 		`{"feeders": [{"state": "STATE_OUT", "watchOnly": true}]}`:                           "WATCH ONLY, would be out",
 		`{"feeders": [{"state": "STATE_SILENT", "mw": 1}, {"state": "STATE_OFF", "mw": 2}]}`: "from chief.1 off, 2 MW",
 	} {
@@ -96,4 +111,46 @@ func TestSheddingPanelClaimsNoMoreThanIsKnown(t *testing.T) {
 			t.Errorf("%s reads %q, want %q", view, text, want)
 		}
 	}
+}
+
+func TestFoldsOfFeedersAddUpToWhatIsOff(t *testing.T) {
+	page := openWithoutDispatcher(t)
+	page.Await("#source", "as host a sees it")
+	folds := page.MustEval(`() => feederLists([
+		{ state: "STATE_OFF", mw: 30, tooLong: true, offSince: "2027-01-08T15:03:47Z" },
+		{ state: "STATE_SILENT", mw: 12.8, tooLong: true, offSince: "2027-01-08T15:03:47Z" },
+		{ state: "STATE_SILENT", mw: 6, tooLong: true },
+	]).map((fold) => fold.querySelector("summary").textContent).join("; ")`).Str()
+	if want := "1 off for too long, 30 MW; 1 silent, last seen off, 12.8 MW; 1 silent, 6 MW"; folds != want {
+		t.Errorf("they read %q, want %q", folds, want)
+	}
+}
+
+func TestConsoleKeepsAStuckFeederAfterTheRestore(t *testing.T) {
+	mesh, address, viewer := startWithFeeders(t)
+	var slot uint64
+	order := func(mw float64) {
+		conn, credential := mesh.Dial("a")
+		request := &qmeshv1.OrderRequest{Authority: "main", Mw: &mw, Give: &qmeshv1.OrderRequest_Unseen{Unseen: true}}
+		hosttest.Eventually(t, "an order", func() bool {
+			given, err := client.Service(conn, credential, qmeshv1connect.NewDispatchServiceClient).Order(t.Context(), connect.NewRequest(request))
+			if err == nil {
+				slot = given.Msg.GetSlot()
+			}
+			return err == nil
+		})
+	}
+	order(40)
+	state := report.Report{Steps: map[string]uint64{"main": 1 << 60}, Breakers: []report.Breaker{
+		{Name: "Mill", Position: report.Closed, Alarm: "missed", Why: "it has not moved", Order: &report.Order{Authority: "main", Slot: slot, ID: "step/", Wants: report.Open}},
+	}}
+	mail := tooltest.Must(mesh.Agent("b").Mail(client.MailOptions{}))
+	defer mail.Close()
+	tooltest.Must(mail.Send("a", tooltest.Must(state.Encode()), time.Minute))
+	page := browsertest.Open(t, console.Address(address, viewer))
+	page.Await("#shedding", "Mill: failed to open")
+	order(0)
+	page.Await("#shedding", "ordered 0 MW")
+	page.Await("#shedding", "Mill: failed to open, 14 MW (usual), under an earlier order, it has not moved")
+	page.Await("#concerns", "has neither worked since")
 }

@@ -125,6 +125,16 @@ func TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped(t *testing.T) {
 	tooltest.Must(mesh.Agent("a").Describe(hosttest.Context(t)))
 	page := browsertest.Open(t, console.Address(address, credential.FirstViewer(mesh.Secrets[0])))
 	mesh.AwaitReady("a", "b", "c", "d")
+	for _, name := range []string{"a", "b", "c", "d"} { // Agents that do not run would be a trouble of their own after 30 s.
+		agent := mesh.Agent(name)
+		go func() {
+			for motion, err := range agent.Motions(t.Context()) {
+				if err == nil {
+					_, _ = agent.Vote(t.Context(), motion, "hold") // Its host may be stopped.
+				}
+			}
+		}()
+	}
 	mesh.Stop("c")
 	mesh.Stop("d")
 	// An opener withdraws a round whose motion is not on its disk by the deadline, and that one never gets an outcome.
@@ -227,10 +237,24 @@ func TestAHostThatHasJustStartedSaysThatItCannotJudgeSuspects(t *testing.T) {
 	t.Parallel()
 	mesh, page := watched(t, sim.Layout("a-b b-c c-d d-a"), "b", "c", "d")
 	page.Await("#ready", "is able to vote")
-	mesh.Stop("a") // The browser may have taken long to start.
-	mesh.Start("a")
-	page.Await("#attention", "cannot tell whether any relay is suspect")
-	if text := page.MustElement("#attention").MustText(); strings.Contains(text, "or a suspect here") {
-		t.Error(text)
+	// That lasts for three seconds. So the page itself notes what each refresh shows, and the host starts anew if a stall outlasts them.
+	page.MustEval(`() => {
+		const refresh = meshConsole.refresh.bind(meshConsole);
+		window.shownEarly = [];
+		meshConsole.refresh = async () => {
+			await refresh();
+			if (Number(meshConsole.status.uptimeS) < 3) shownEarly.push(document.querySelector("#attention").innerText);
+		};
+	}`)
+	hosttest.Eventually(t, "a refresh soon after a start", func() bool {
+		mesh.Stop("a")
+		mesh.Start("a")
+		time.Sleep(4 * time.Second)
+		return page.MustEval(`() => shownEarly.length > 0`).Bool()
+	})
+	for _, shown := range page.MustEval(`() => shownEarly`).Arr() {
+		if text := shown.Str(); !strings.Contains(text, "cannot tell whether any relay is suspect") || strings.Contains(text, "or a suspect here") {
+			t.Error(text)
+		}
 	}
 }

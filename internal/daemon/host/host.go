@@ -38,7 +38,7 @@ type Options struct {
 	Record   upgrade.Record
 	// Succeeds is store.Keeper's.
 	Succeeds bool
-	// SharesProcess leaves the Go runtime as it is, for a host that runs inside a test.
+	// SharesProcess leaves the Go runtime and its default logger as they are, for a host that runs inside a test.
 	SharesProcess bool
 	// Memory, unless nil, stands in for the machine's. A host that shares its process has no other.
 	Memory core.Memory
@@ -107,6 +107,7 @@ func Run(ctx context.Context, options Options) error {
 		options.Log = slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: settings.LogLevel}))
 	}
 	if !options.SharesProcess {
+		logqueue.TakeLibraries(options.Log)
 		tuneRuntime()
 		if err := keys.SelfCheck(keys.Standard); err != nil {
 			return fmt.Errorf("%w: %w", ErrHalted, err)
@@ -119,8 +120,9 @@ func Run(ctx context.Context, options Options) error {
 	keeper := store.NewKeeper(storeOptions(options.Folder, options.FS, settings, options.Log))
 	keeper.Succeeds = options.Succeeds
 	defer keeper.Close()
+	succession := loadSuccession(options.Folder)
 	for last := (legacy{newestManifest: newest, proofs: options.copiedProofs()}); ; {
-		life := &incarnation{Options: options, settings: settings, sockets: sockets, loop: options.Machine.NewLoop(options.Wall), legacy: last}
+		life := &incarnation{Options: options, settings: settings, sockets: sockets, succession: succession, loop: options.Machine.NewLoop(options.Wall), legacy: last}
 		life.chain.Store(chain)
 		err := life.run(ctx, keeper)
 		switch {
@@ -163,12 +165,13 @@ type incarnation struct {
 	legacy
 	manifests
 	troubles
-	settings config.Config
-	sockets  *api.Sockets
-	loop     *loop.Loop
-	env      *core.Env
-	node     *node.Node
-	links    *link.Links
+	settings   config.Config
+	sockets    *api.Sockets
+	succession *succession
+	loop       *loop.Loop
+	env        *core.Env
+	node       *node.Node
+	links      *link.Links
 	// listensAt is the manifest's address that the host's port is open for, and moving the next try at another.
 	listensAt string
 	moving    core.Timer
@@ -268,7 +271,7 @@ func (h *incarnation) connect(kept *store.Store) (closeLinks func() error, err e
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for neighbours: %w", err)
 	}
-	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Vet: h.vet, Releases: releases{h}, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post, Watch: h.loop.Watch})
+	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Vet: h.vet, Succession: h.succession.get, Releases: releases{h}, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post, Watch: h.loop.Watch})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}

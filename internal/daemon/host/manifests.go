@@ -49,7 +49,7 @@ type manifests struct {
 // Chain implements link.Manifests.
 func (m *manifests) Chain() *manifest.Chain { return m.chain.Load() }
 
-// Install implements link.Manifests. The operator's API uses it too.
+// Install implements link.Manifests.
 func (h *incarnation) Install(file []byte) error {
 	h.installing.Lock()
 	defer h.installing.Unlock()
@@ -64,6 +64,7 @@ func (h *incarnation) Install(file []byte) error {
 	}
 	m := chain.Latest()
 	h.env.Log.Info("new manifest", siem.Manifest.By(strings.Join(m.SignedBy(h.Chain().Latest()), ", ")), "number", m.Number, "hash", m.Hash, "note", m.Note)
+	h.succession.set(change.Succession(h.Chain().Latest(), m, h.env.Self, h.env.Signer))
 	h.save(chain)
 	h.toAdopt.Store(chain)
 	h.loop.Post(h.adopt)
@@ -110,7 +111,7 @@ func (h *incarnation) saveWaiting() {
 	if chain == nil {
 		return
 	}
-	err := h.FS.Commit(func() error { return h.Folder.SaveChain(chain) })
+	err := h.FS.Commit(func() error { return errors.Join(h.saveSuccession(), h.Folder.SaveChain(chain)) })
 	if err != nil {
 		if !h.unsaved {
 			h.Log.Error("cannot save a manifest's file; trying again", "error", err)

@@ -12,9 +12,12 @@ func (h *incarnation) openMemory() (closeMemory func()) {
 		return func() {}
 	}
 	network := h.env.Manifest().NetworkID()
-	file, err := memory.Open(memory.Shared, fmt.Sprintf("%x-%d", network[:], h.env.Self))
-	if err != nil {
+	warn := func(err error) {
 		h.env.Log.Warn("cannot keep a voucher in memory, so this host will need its referees after every restart", "error", err)
+	}
+	file, err := memory.Open(memory.Shared, fmt.Sprintf("%x-%d", network[:], h.env.Self), warn)
+	if err != nil {
+		warn(err)
 		return func() {}
 	}
 	h.env.Memory = file

@@ -23,6 +23,8 @@ type Report struct {
 	Frames, Packets int64
 	// Missing counts blocks that are absent between two that are kept.
 	Missing int64
+	// Thinned counts those that lack the packets of a neighbour that flooded.
+	Thinned int64
 	// Torn counts segments that end in the middle of an entry, as after a crash.
 	Torn int64
 	// Damaged counts unreadable stretches, and records that their host did not sign. Notes says where the first are.
@@ -124,7 +126,7 @@ func (p *Replay) check(at time.Time, data []byte) {
 	e, data := &entry{Block: Block{Logged: at}}, bytes.Clone(data)
 	p.waiting = append(p.waiting, e)
 	p.checks.Go(func() {
-		e.Record, e.err = block.DecodeRecord(data)
+		e.Record, e.err = block.DecodeKept(data)
 		if e.err != nil {
 			return
 		}
@@ -171,6 +173,9 @@ func (p *Replay) take(at time.Time, record *block.Record, offence *core.Proof, e
 	}
 	if p.Proof == nil {
 		p.Proof = offence
+	}
+	if record.IsThinned {
+		p.Thinned++
 	}
 	p.hearsay = p.hearsay || record.HasHearsay()
 	p.Blocks, p.Frames = p.Blocks+1, p.Frames+int64(len(record.Received))

@@ -68,6 +68,7 @@ type Ring struct {
 	unsynced int
 	syncedAt time.Time
 	failing  bool
+	verdicts map[uint32]verdict // By segment.
 }
 
 type batch struct {
@@ -92,7 +93,7 @@ func Open(fs disk.FS, dir Dir, budget int64, log *slog.Logger) (*Ring, error) {
 	if len(segments) > 0 {
 		last = segments[len(segments)-1].number
 	}
-	return &Ring{fs: fs, dir: dir, budget: budget, log: log, segments: segments, syncedAt: time.Now(),
+	return &Ring{fs: fs, dir: dir, budget: budget, log: log, segments: segments, syncedAt: time.Now(), verdicts: map[uint32]verdict{},
 		waiting: batch{at: block.LogPositionOf(last+1, 0)}, index: make([]place, indexed)}, nil
 }
 
@@ -173,7 +174,7 @@ func (r *Ring) Page(from block.LogPosition, size int) (block.Page, error) {
 func (r *Ring) read(at block.LogPosition, size int) ([]byte, error) {
 	r.mu.Lock()
 	file := r.file
-	open := file != nil && r.segments[len(r.segments)-1].number == at.Segment()
+	open := file != nil && r.segments[len(r.segments)-1].number == at.Segment() && at.Offset() < thinBase
 	r.mu.Unlock()
 	if open {
 		data := make([]byte, size)
@@ -262,7 +263,7 @@ func (r *Ring) write(b batch, room int64) error {
 		if err := os.MkdirAll(string(r.dir), 0o750); err != nil {
 			return err
 		}
-		file, err := r.fs.Open(r.dir.path(b.at.Segment()))
+		file, err := r.fs.Open(r.dir.pathOf(segment{number: b.at.Segment()}))
 		if err != nil {
 			return err
 		}
@@ -283,14 +284,23 @@ func (r *Ring) write(b batch, room int64) error {
 	return err
 }
 
-// prune deletes the oldest segments until size more bytes fit in the room.
+// prune frees room until size more bytes fit.
 func (r *Ring) prune(size, room int64) error {
-	for _, s := range r.segments {
-		size += s.size
-	}
-	for len(r.segments) > 0 && (size > room || len(r.segments) >= maxSegments) && (r.file == nil || len(r.segments) > 1) {
-		size -= r.segments[0].size
-		if err := r.remove(0); err != nil {
+	for len(r.segments) > 0 && (r.file == nil || len(r.segments) > 1) {
+		needed := size
+		for _, s := range r.segments {
+			needed += s.size
+		}
+		var err error
+		switch {
+		case len(r.segments) >= maxSegments:
+			err = r.remove(0)
+		case needed > room:
+			err = r.makeRoom(room)
+		default:
+			return nil
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -298,9 +308,14 @@ func (r *Ring) prune(size, room int64) error {
 }
 
 func (r *Ring) remove(i int) error {
-	if err := r.fs.Remove(r.dir.path(r.segments[i].number)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	s := r.segments[i]
+	if !s.thinned { // A crash may have left a thinned one beside it.
+		_ = os.Remove(r.dir.pathOf(segment{number: s.number, thinned: true}))
+	}
+	if err := r.fs.Remove(r.dir.pathOf(s)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	delete(r.verdicts, s.number)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.segments = slices.Delete(r.segments, i, i+1)

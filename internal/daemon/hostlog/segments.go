@@ -23,9 +23,27 @@ func In(data string) Dir { return Dir(filepath.Join(data, "log")) }
 type segment struct {
 	number uint32
 	size   int64
+	// thinned is for one that a flood had filled. Its file has another ending, which version 6 passes over.
+	thinned bool
 }
 
-func (d Dir) path(number uint32) string { return filepath.Join(string(d), block.SegmentName(number)) }
+const thinnedEnding = ".thinned"
+
+// at returns the position of one of its bytes.
+func (s segment) at(offset int64) block.LogPosition {
+	if s.thinned {
+		offset += thinBase
+	}
+	return block.LogPositionOf(s.number, offset)
+}
+
+func (d Dir) pathOf(s segment) string {
+	path := filepath.Join(string(d), block.SegmentName(s.number))
+	if s.thinned {
+		path += thinnedEnding
+	}
+	return path
+}
 
 // segments lists the folder, oldest first. A missing folder is an empty log.
 func (d Dir) segments() ([]segment, error) {
@@ -35,12 +53,13 @@ func (d Dir) segments() ([]segment, error) {
 	}
 	var found []segment
 	for _, file := range files {
-		number, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), ".log"), 10, 32)
-		if err != nil || number == 0 || file.Name() != block.SegmentName(uint32(number)) {
+		name, thinned := strings.CutSuffix(file.Name(), thinnedEnding)
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 10, 32)
+		if err != nil || number == 0 || name != block.SegmentName(uint32(number)) || len(found) > 0 && found[len(found)-1].number == uint32(number) {
 			continue
 		}
 		if info, err := file.Info(); err == nil { // Otherwise it has just been pruned.
-			found = append(found, segment{uint32(number), info.Size()})
+			found = append(found, segment{uint32(number), info.Size(), thinned})
 		}
 	}
 	return found, nil
@@ -57,14 +76,14 @@ func (d Dir) Page(from block.LogPosition, size int) (block.Page, error) {
 
 func readPage(segments []segment, from block.LogPosition, size int, read func(at block.LogPosition, size int) ([]byte, error)) (page block.Page, err error) {
 	if n := len(segments); n > 0 {
-		page.End = block.LogPositionOf(segments[n-1].number, segments[n-1].size)
+		page.End = segments[n-1].at(segments[n-1].size)
 	}
 	for _, s := range segments {
-		page.At = max(from, block.LogPositionOf(s.number, 0))
-		if page.At >= block.LogPositionOf(s.number, s.size) {
+		page.At = max(from, s.at(0))
+		if page.At >= s.at(s.size) {
 			continue
 		}
-		page.Data, err = read(page.At, int(min(int64(size), s.size-page.At.Offset())))
+		page.Data, err = read(page.At, int(min(int64(size), int64(s.at(s.size)-page.At))))
 		if !errors.Is(err, fs.ErrNotExist) && (err != nil || len(page.Data) > 0) {
 			return page, err
 		}
@@ -80,7 +99,7 @@ func (d Dir) Tail() (records []*block.Record) {
 		return nil
 	}
 	last := segments[len(segments)-1]
-	page, _ := readPage(segments, block.LogPositionOf(last.number, max(0, last.size-tail)), tail, d.read)
+	page, _ := readPage(segments, last.at(max(0, last.size-tail)), tail, d.read)
 	s := scanner{damaged: func(block.LogPosition, bool) {}, record: func(_ time.Time, data []byte) {
 		if record, err := block.DecodeRecord(bytes.Clone(data)); err == nil {
 			records = append(records, record)
@@ -91,12 +110,12 @@ func (d Dir) Tail() (records []*block.Record) {
 }
 
 func (d Dir) read(at block.LogPosition, size int) ([]byte, error) {
-	file, err := os.Open(d.path(at.Segment()))
+	file, err := os.Open(d.pathOf(segment{number: at.Segment(), thinned: at.Offset() >= thinBase}))
 	if err != nil {
 		return nil, err
 	}
 	data := make([]byte, size)
-	n, err := file.ReadAt(data, at.Offset())
+	n, err := file.ReadAt(data, at.Offset()%thinBase)
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}

@@ -3,7 +3,6 @@ package link
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -52,7 +51,7 @@ func (d *dialer) returnLater(c *connection) {
 		return
 	}
 	wait := min(returnFirst<<min(max(d.falls-1, 0), 8), returnMost)
-	d.env.After(wait/2+rand.N(wait), func() {
+	d.env.After(wait/2+time.Duration(d.env.Rand.Int64N(int64(wait))), func() {
 		if d.connections[d.peer] == c {
 			d.after(0)
 			d.returnLater(c)

@@ -26,8 +26,9 @@ const (
 	kindFrame
 	kindManifest
 	kindGoodbye
-	kindBulk  // A frame that may wait for the tick.
-	kindHolds // The number and the hash of a manifest, for a peer that has one of that number already.
+	kindBulk   // A frame that may wait for the tick.
+	kindHolds  // The number and the hash of a manifest, for a peer that has one of that number already.
+	kindClocks // Empty to ask for the peer's clocks, or else the answer.
 )
 
 const headerBytes = 5
@@ -53,9 +54,9 @@ type connection struct {
 	peerKey        keys.Public
 	peerNonce      uint64
 	reminder       []byte
+	succession     []byte
 	dialledByLower bool
-	// peerOrigin is what the peer's clock would have read when this loop began.
-	peerOrigin time.Time
+	peerClocks     reading
 	// rank is the place of the address that was dialled, among its host's.
 	rank int
 
@@ -71,9 +72,11 @@ type connection struct {
 	reader
 	writer
 	adopted time.Duration
-	silence int
-	gauge   gauge
-	wrote   bool
+	// silence and quiet count the beats since it last read and wrote.
+	silence, quiet int
+	gauge          gauge
+	wrote          bool
+	inquiry        inquiry
 
 	// wantTurn may be called from any goroutine.
 	wantTurn  func()
@@ -104,6 +107,7 @@ func (w watchedConn) Read(p []byte) (int, error) {
 		return w.links.readLine(w.c, p)
 	}
 	n, err := w.Conn.Read(p)
+	w.links.lobby.charge(w.Conn, n)
 	w.c.sleep(w.c.trickle.charge(n))
 	return n, err
 }
@@ -138,6 +142,9 @@ func (c *connection) readMessage() (kind, []byte, error) {
 	}
 	for have := len(m.body); have < int(length); have = len(m.body) {
 		piece := min(int(length)-have, core.MaxFrame) // A manifest's memory grows only with what really comes.
+		if c.line == nil {                            // Nor does a stranger's header alone cost any.
+			piece = min(piece, max(have, plainBytes))
+		}
 		m.body = slices.Grow(m.body, piece)
 		n, err := io.ReadFull(c, m.body[have:have+piece])
 		if m.body = m.body[:have+n]; err != nil {

@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -71,7 +70,7 @@ func (d *dialer) retry() {
 	}
 	wait := min(redialFirst<<min(d.failures, 8), redialMost)
 	d.failures++
-	d.after(wait/2 + rand.N(wait/2))
+	d.after(wait/2 + time.Duration(d.env.Rand.Int64N(int64(wait/2))))
 }
 
 func (d *dialer) after(wait time.Duration) {

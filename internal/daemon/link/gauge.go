@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 const (
@@ -24,6 +26,13 @@ type gauge struct {
 	at                 time.Duration
 	acked, windowWaits uint64
 	full               bool
+}
+
+// forget drops a rate that is old. It is for a line whose declared rate can take its place.
+func (g *gauge) forget(now time.Duration) {
+	if now > g.measuredAt+core.RateMemory {
+		g.rate = 0
+	}
 }
 
 // read takes the kernel's view, about once a second.

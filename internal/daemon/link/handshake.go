@@ -19,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 )
 
 const (
@@ -26,9 +27,6 @@ const (
 	greetingTimeout = 30 * time.Second
 	// manifestTimeout allows for a large manifest on a slow link.
 	manifestTimeout = 5 * time.Minute
-	// maxGreetings bounds the accepted connections that are not yet known to be neighbours.
-	// One more ends the oldest, so idle strangers cannot keep a neighbour out.
-	maxGreetings = 64
 	// strangerManifestBytes bounds each change that a peer which is no neighbour yet may bring to show that it belongs.
 	strangerManifestBytes = 1 << 20
 )
@@ -36,10 +34,10 @@ const (
 // protocol names what hosts speak to each other. Hosts that differ in it refuse each other's links, and blame nobody.
 // Raise it whenever a host sends something that the last release takes for malformed.
 // It is a variable so that a test can link a build which speaks another.
-var protocol = "qmesh/7"
+var protocol = "qmesh/8"
 
-// dialledProtocols also names the earlier ones, only so that a dialler can say which its neighbour speaks.
-var dialledProtocols = []string{protocol, frozenGreeting, "qmesh/6", "qmesh/5", "qmesh/4", "qmesh/3", "qmesh/2", "qmesh/1"}
+// dialledProtocols also names the last release's, only so that a dialler can say that its neighbour speaks it.
+var dialledProtocols = []string{protocol, frozenGreeting, "qmesh/7"}
 
 var (
 	errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")
@@ -68,11 +66,6 @@ func newTLSConfig(seed keys.Seed) (*tls.Config, error) {
 }
 
 func (l *Links) accept(listener net.Listener) {
-	type underWay struct {
-		ended func() error
-		end   context.CancelFunc
-	}
-	var greetings []underWay
 	for {
 		raw, err := listener.Accept()
 		if l.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
@@ -85,14 +78,10 @@ func (l *Links) accept(listener net.Listener) {
 			time.Sleep(redialFirst)
 			continue
 		}
-		greetings = slices.DeleteFunc(greetings, func(g underWay) bool { return g.ended() != nil })
-		if len(greetings) == maxGreetings {
-			greetings[0].end()
-		}
 		greeting, cancel := context.WithCancel(l.ctx)
-		greetings = append(greetings, underWay{greeting.Err, cancel})
+		l.lobby.enter(raw, cancel)
 		l.running.Go(func() {
-			defer cancel()
+			defer l.lobby.leave(raw)
 			if c, err := l.greet(greeting, raw, nil); err != nil {
 				l.log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
 			} else {
@@ -150,7 +139,7 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 	if !ok {
 		return errors.New("the peer's key is not Ed25519")
 	}
-	c.peerKey, c.manifestLimit = keys.Public(key), strangerManifestBytes
+	c.peerKey = keys.Public(key)
 	c.trickle = l.trickleOf(c.peerKey)
 	c.sleep(c.trickle.charge(greetingBytes))
 	m := l.Manifests.Chain().Latest()
@@ -162,16 +151,18 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 	if theirs == frozenGreeting {
 		return l.greetOtherRelease(c.ctx, secure, c.peerKey, dial)
 	}
-	// One greeting of each neighbour may bring more, or a neighbour could fill memory with many at once.
-	if peer, known := m.HostByKey(c.peerKey); known && m.Linked(l.self, peer) {
-		if _, taken := l.greeted.LoadOrStore(peer, true); !taken {
-			defer l.greeted.Delete(peer)
-			c.manifestLimit = manifest.MaxBytes
-		}
-	}
 	claimed, err := l.exchangeHellos(c)
 	if err != nil {
 		return err
+	}
+	c.manifestLimit = strangerManifestBytes
+	// One greeting of each neighbour may bring more, or a neighbour could fill memory with many at once.
+	if peer, member := change.Member(m, c.peerKey, c.succession); member && m.Linked(l.self, peer) {
+		if _, taken := l.greeted.LoadOrStore(peer, true); !taken {
+			defer l.greeted.Delete(peer)
+			l.lobby.recognise(c.socket)
+			c.manifestLimit = manifest.MaxBytes
+		}
 	}
 	if err := l.catchUp(c, timeout, claimed); err != nil {
 		if apart, ok := errors.AsType[*branchError](err); ok {
@@ -193,7 +184,7 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 // catchUp takes the manifests that a peer claims, and makes sure that both ends then agree on them.
 func (l *Links) catchUp(c *connection, timeout *time.Timer, claimed edition) error {
 	chain := l.Manifests.Chain()
-	if peer, named := chain.Latest().HostByKey(c.peerKey); l.Vet != nil && (!named || !chain.Latest().Active(peer)) {
+	if _, member := change.Member(chain.Latest(), c.peerKey, c.succession); l.Vet != nil && !member {
 		if err := l.catchUpFromNewcomer(c, timeout, chain, claimed); err != nil {
 			return err
 		}
@@ -268,7 +259,8 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	hello.Fixed64(l.nonce)
 	hello.Count(c.rank)
 	hello.Bytes(l.reminderFor(c))
-	hello.Int(l.env.Wall().UnixMilli())
+	l.putClocks(&hello)
+	hello.Bytes(l.Succession())
 	if _, err := c.Write(appendMessage(nil, kindHello, hello)); err != nil {
 		return edition{}, err
 	}
@@ -286,7 +278,8 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 		c.reminder = slices.Clone(r.Bytes(maxReminder))
 	}
 	if r.Left() > 0 {
-		c.peerOrigin = time.UnixMilli(r.Int()).Add(-l.env.Now())
+		c.peerClocks = l.readClocks(r, c.began)
+		c.succession = slices.Clone(r.Bytes(change.SuccessionBytes))
 	}
 	if k != kindHello || r.Err() != nil || claimed.number == 0 {
 		return edition{}, errors.New("the peer's greeting is malformed")

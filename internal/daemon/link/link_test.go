@@ -114,7 +114,7 @@ func newMesh(t *testing.T, edges string) mesh {
 func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifest.Chain) *peer {
 	p, l := &peer{frames: make(chan string, 100)}, fakeclock.Machine.NewLoop(time.Now)
 	p.chain.Store(chain)
-	env := &core.Env{Self: id, Chain: chain, Loop: l, Standing: p, Log: slog.New(slog.DiscardHandler)}
+	env := &core.Env{Self: id, Chain: chain, Loop: l, Standing: p, Rand: tooltest.NewSeeds(t).Next(id), Log: slog.New(slog.DiscardHandler)}
 	env.ReceiveFrame = func(_ core.HostID, frame []byte, _ bool) { p.frames <- string(frame) }
 	env.LinkUp.Watch(func(to core.HostID) { p.links.Write(to, []byte("from "+chain.Latest().Hosts[id].Name), false) })
 	var err error

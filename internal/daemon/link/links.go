@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// heartbeatEvery is the longest that a connection stays quiet; silentBeats without a byte end it, or more on a slow link.
+	// heartbeatEvery is the longest that most connections stay quiet; silentBeats without a byte end one, or more on a slow link.
 	heartbeatEvery = time.Second
 	silentBeats    = 4
 	silentTrips    = 4
@@ -37,9 +37,11 @@ type Options struct {
 	Seed      keys.Seed
 	Manifests Manifests
 	// Vet, unless nil, may refuse the manifests past held of a peer whose key is not in the mesh. Any goroutine may call it.
-	Vet      func(ctx context.Context, longer *manifest.Chain, held uint64) error
-	Listener net.Listener
-	Dial     func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
+	Vet func(ctx context.Context, longer *manifest.Chain, held uint64) error
+	// Succession, unless nil, returns the host's change.Succession, if it has one. Any goroutine may call it.
+	Succession func() []byte
+	Listener   net.Listener
+	Dial       func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
 	// Post and Watch are the loop's.
 	Post  func(func())
 	Watch func(conn net.Conn, changed func()) (socket.Line, error)
@@ -69,6 +71,7 @@ type Links struct {
 	greeted   sync.Map // The neighbours that have a greeting under way.
 	trickles  sync.Map // By key.
 	reminders sync.Map // By key.
+	lobby     lobby
 
 	connections map[core.HostID]*connection
 	dialers     map[core.HostID]*dialer
@@ -90,10 +93,13 @@ func New(env *core.Env, options Options) (*Links, error) {
 	if options.LookUp == nil {
 		options.LookUp = net.DefaultResolver.LookupHost
 	}
+	if options.Succession == nil {
+		options.Succession = func() []byte { return nil }
+	}
 	l := &Links{
 		Options: options, env: env, log: env.Log, self: env.Self, nonce: rand.Uint64(), tls: config,
 		connections: map[core.HostID]*connection{}, dialers: map[core.HostID]*dialer{}, apart: map[core.HostID]*branchError{},
-		lapse: lapse{origins: map[core.HostID]time.Time{}},
+		lapse: lapse{neighbours: map[core.HostID]clocks{}},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	env.Started.Watch(func() {
@@ -197,6 +203,11 @@ func (l *Links) manifestChanged() {
 	l.dialMissing()
 }
 
+// quietBeats returns the beats between two heartbeats.
+func (l *Links) quietBeats(c *connection) int {
+	return int(l.env.Manifest().Mesh().Quiet(int(l.self), int(c.peer)) / heartbeatEvery)
+}
+
 func (l *Links) beat() {
 	heard := false
 	for _, c := range l.connections {
@@ -207,10 +218,17 @@ func (l *Links) beat() {
 			c.heard, c.silence = false, 0
 		}
 		// A peer's heartbeats wait for acknowledgements, which may be queueing behind all that this host has sent.
-		if c.silence >= silentBeats && c.silence >= silentBeats+int(silentTrips*roundTrip(c.line)/heartbeatEvery) {
+		rest := l.quietBeats(c) - 1
+		if c.quiet++; c.silence >= silentBeats+rest && c.silence >= silentBeats+rest+int(silentTrips*roundTrip(c.line)/heartbeatEvery) {
 			l.drop(c, errSilent)
-		} else if !c.wrote {
+		} else if l.askClocks(c) || c.wrote {
+			c.quiet = 0
+		} else if c.quiet > rest {
+			c.quiet = 0
 			c.enqueue(kindHeartbeat, nil)
+		}
+		if l.env.Manifest().Line(l.self, c.peer).Rate > 0 {
+			c.gauge.forget(l.env.Now())
 		}
 		if c.wrote || c.gauge.full {
 			view := kernelsView(c.line)
@@ -218,7 +236,7 @@ func (l *Links) beat() {
 		}
 		c.wrote = false
 	}
-	l.lapse.beat(l.env.Wall(), heard)
+	l.lapse.beat(l.env.Wall(), l.env.Now(), heard)
 	l.env.After(heartbeatEvery, l.beat)
 }
 

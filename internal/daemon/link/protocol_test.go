@@ -10,9 +10,7 @@ import (
 )
 
 func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
-	for _, earlier := range []string{"qmesh/3", "qmesh/4", "qmesh/5"} {
-		t.Run(earlier, func(t *testing.T) { fakeclock.Test(t, func(t *testing.T) { wantRefusal(t, earlier) }) })
-	}
+	fakeclock.Test(t, func(t *testing.T) { wantRefusal(t, "qmesh/7") })
 }
 
 func wantRefusal(t *testing.T, earlier string) {

@@ -101,6 +101,10 @@ func (l *Links) handle(c *connection, k kind, body []byte) error {
 		return errGoodbye
 	case k == kindHolds:
 		l.handleAside(c, func() error { return l.compareMessage(body) })
+	case k == kindClocks:
+		if err := l.handleClocks(c, body); err != nil {
+			return err
+		}
 	case k != kindHeartbeat || len(body) > 0:
 		return fmt.Errorf("a message of kind %d and %d bytes is out of place", k, len(body))
 	}

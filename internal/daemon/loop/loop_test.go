@@ -39,6 +39,21 @@ func TestAnUrgentJobDoesNotWaitForABackgroundJob(t *testing.T) {
 	}
 }
 
+func TestAnOpenersJobGoesBeforeTheSharesThatWait(t *testing.T) {
+	l, begun, release := Linux.NewLoop(time.Now), make(chan struct{}), make(chan struct{})
+	var order []string
+	l.Post(func() {
+		l.Work(core.Urgent, func() { close(begun); <-release }, func() {})
+		<-begun
+		l.Work(core.Urgent, func() {}, func() { order = append(order, "share"); l.Restart("all ran") })
+		l.Work(core.Leading, func() {}, func() { order = append(order, "sum") })
+		close(release)
+	})
+	if err := l.Run(t.Context(), func() {}); !errors.Is(err, ErrRestart) || len(order) != 2 || order[0] != "sum" {
+		t.Fatalf("ended with %v, after %v", err, order)
+	}
+}
+
 func TestTimersThatKeepRingingLateSignalOverload(t *testing.T) {
 	tooltest.Slow(t)
 	l, done, left := Linux.NewLoop(time.Now), errors.New("done"), 25

@@ -57,6 +57,7 @@ type usage struct {
 	// busyAt is when a window last ended in which that was over a third.
 	busyAt time.Duration
 	busy   bool
+	heap   heapRoom
 }
 
 func processTime() time.Duration { return socket.ReadClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
@@ -73,6 +74,9 @@ func (u *usage) follow(now time.Duration) {
 		u.setBusy(false)
 	}
 	u.used, u.readAt = used, now
+	if u.busy {
+		u.heap.fit(now)
+	}
 }
 
 func (u *usage) setBusy(busy bool) {
@@ -81,6 +85,7 @@ func (u *usage) setBusy(busy bool) {
 		threads.ask(BusyThreads, 1)
 	case u.busy && !busy:
 		threads.ask(BusyThreads, -1)
+		u.heap.giveBack()
 	}
 	u.busy = busy
 }

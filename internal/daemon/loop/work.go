@@ -17,6 +17,9 @@ func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 		return
 	}
 	l.jobs[urgency] = append(l.jobs[urgency], job{compute, done})
+	if urgency == core.Leading { // One more thread would take its time from the loop.
+		urgency = core.Urgent
+	}
 	if l.workers[urgency] == nil {
 		wake := make(chan struct{}, 1)
 		l.workers[urgency] = wake
@@ -58,6 +61,9 @@ func (l *Loop) work(urgency core.Urgency) {
 func (l *Loop) take(urgency core.Urgency) (job, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if urgency == core.Urgent && len(l.jobs[core.Leading]) > 0 {
+		urgency = core.Leading
+	}
 	queue := l.jobs[urgency]
 	if len(queue) == 0 {
 		return job{}, false

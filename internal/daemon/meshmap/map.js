@@ -14,6 +14,7 @@ class MeshMap {
     ok: { colour: "#6f8ba4", corners: 0, size: 1 },
     "cut off": { colour: "#c9ced4", corners: 0, size: 1.3 },
     down: { colour: "#2b2f36", corners: 0, size: 1.4 },
+    "agents silent": { colour: "#cc79a7", corners: 5, size: 1.5 },
     "cannot vote": { colour: "#d55e00", corners: 8, size: 1.6 },
     suspect: { colour: "#e69f00", corners: 3, size: 2 },
     compromised: { colour: "#8a5a2b", corners: 5, size: 1.8 },
@@ -149,7 +150,7 @@ class MeshMap {
       find.setCustomValidity("");
       suggestions.replaceChildren(...this.search(find.value).slice(0, 12).map((host) => new Option(find.value, this.graph.hosts[host])));
     };
-    find.onchange = () => {
+    const go = () => {
       const [host = -1] = this.search(find.value);
       find.setCustomValidity(host < 0 && find.value ? "No host has this in its name." : "");
       if (!find.reportValidity() || host < 0) return;
@@ -158,6 +159,8 @@ class MeshMap {
       this.top = this.canvas.clientHeight / 2 - this.place.y[host] * this.scale;
       this.choose(host);
     };
+    find.onchange = go;
+    find.onkeydown = (event) => void (event.key === "Enter" && go()); // The same name again is no change.
     /** @param {string} textContent @param {string} ariaLabel @param {() => void} onclick */
     const button = (textContent, ariaLabel, onclick) => Object.assign(document.createElement("button"), { textContent, ariaLabel, onclick });
     tools.append(find, suggestions, button("+", "Zoom in", () => this.zoom(1.5)), button("−", "Zoom out", () => this.zoom(1 / 1.5)), button("Fit", "Fit", () => this.fit()));

@@ -87,7 +87,7 @@ func (b *base) open() (err error) {
 	if err := lock(b.file); err != nil {
 		return err
 	}
-	b.writer, b.patient.file = writer{file: b.file, most: mappable}, b.file
+	b.writer, b.patient.file = writer{file: b.file, most: mappable, plain: b.file}, b.file
 	info, err := b.file.Stat()
 	if err != nil {
 		return err

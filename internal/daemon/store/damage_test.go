@@ -165,9 +165,14 @@ func TestADeletedLogIsReportedHoweverYoungTheStoreIs(t *testing.T) {
 
 var damageStep = flag.Int("damage.step", 13, "flip a bit in every so many of store.db's bytes")
 
-func TestNoFlippedBitInTheDatabaseHidesARowSilently(t *testing.T) {
+func TestNoFlippedBitInTheDatabaseHidesARowSilently(t *testing.T) { flipBitsOfDatabase(t, mappable) }
+
+func TestNoFlippedBitHidesARowThatWasWrittenWithoutAMap(t *testing.T) { flipBitsOfDatabase(t, 0) }
+
+func flipBitsOfDatabase(t *testing.T, mostMapped int64) {
 	tooltest.Slow(t)
 	b := newBench(t)
+	b.files.base.writer.most = mostMapped
 	const rows = 120 // Enough for a branch and several leaves.
 	for i := range rows {
 		b.Put([]core.Table{"t", "u"}[i%2], numbered(i), bytes.Repeat(numbered(i), 8))

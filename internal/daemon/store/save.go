@@ -30,6 +30,8 @@ type writer struct {
 	twin *os.File
 	// most is mappable, unless a test has lowered it.
 	most int64
+	// plain is file, for writes without bbolt.
+	plain pageFile
 }
 
 func (w *writer) open() error {

@@ -1,8 +1,8 @@
 package store
 
 import (
+	"io"
 	"math"
-	"os"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -12,10 +12,16 @@ import (
 // process can count on. A longer file gets the same pages by plain writes.
 const mappable = math.MaxInt/2 - 128<<20
 
+// pageFile is what a commit needs of the file. A test stands in for it, to cut the power.
+type pageFile interface {
+	io.WriterAt
+	Sync() error
+}
+
 // commit writes one transaction in bbolt's format, to pages that the last one does not use.
 type commit struct {
 	editor
-	out *os.File
+	out pageFile
 	// spare has the runs of free pages, and tried says for each length how many of them are too short.
 	spare []run
 	tried map[uint64]int
@@ -26,7 +32,7 @@ type commit struct {
 
 // writeUnmapped is write without bbolt.
 func (b *base) writeUnmapped(rows *btree.BTreeG[row], counted census, next epoch) error {
-	c := commit{editor: editor{tree: b.tree}, out: b.file, spare: runsOf(b.tree.unused), tried: map[uint64]int{}, end: b.tree.count()}
+	c := commit{editor: editor{tree: b.tree}, out: b.writer.plain, spare: runsOf(b.tree.unused), tried: map[uint64]int{}, end: b.tree.count()}
 	root, err := c.draftOf(c.rows)
 	if err == nil {
 		err = c.set(root, []byte(censusKey), counted.encode(next))

@@ -163,7 +163,7 @@ func (d *Display) ask(ctx context.Context) (*qmeshv1.SheddingView, *qmeshv1.Stat
 	if err != nil || len(views.Msg.GetAuthorities()) == 0 {
 		return nil, nil, errors.Join(fmt.Errorf("there is no view of %q", d.authority), err)
 	}
-	status, err := client.Service(d.conn, d.credential, qmeshv1connect.NewOperatorServiceClient).Status(ctx, connect.NewRequest(&qmeshv1.StatusRequest{}))
+	status, err := client.Service(d.conn, d.credential, qmeshv1connect.NewOperatorServiceClient).Status(ctx, connect.NewRequest(&qmeshv1.StatusRequest{Near: true}))
 	if err != nil {
 		return nil, nil, err
 	}

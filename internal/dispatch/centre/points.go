@@ -14,6 +14,7 @@ const (
 	attention
 	lapsed
 	watchOnly
+	standsDown
 )
 
 const (
@@ -55,7 +56,7 @@ func show(set func(dnp3.Point, float64), v *qmeshv1.SheddingView, status *qmeshv
 		totals[overdueFeeders] += oneIf(f.GetTooLong())
 		if at := indexOf(f); at < lastIndex {
 			position, code, mw := closed(state, f.GetWatchOnly()), float64(state), f.GetMw()
-			if f.GetWatchOnly() && !v.GetWatchOnly() && state != qmeshv1.FeederView_STATE_ON { // No point says that these are pretended.
+			if f.GetWatchOnly() && !v.GetWatchOnly() && state != qmeshv1.FeederView_STATE_ON && state != qmeshv1.FeederView_STATE_SPARED { // No point says that these are pretended.
 				code, mw = math.NaN(), math.NaN()
 			} else if silent {
 				mw = math.NaN()
@@ -80,7 +81,8 @@ func show(set func(dnp3.Point, float64), v *qmeshv1.SheddingView, status *qmeshv
 	}
 	set(binary(quorum), hasQuorum)
 	set(binary(attention), oneIf(len(status.GetConcerns()) > 0))
-	set(binary(lapsed), oneIf(v.GetLapsed()))
+	set(binary(lapsed), oneIf(v.GetLapsed() || v.GetHalted()))
+	set(binary(standsDown), ifSure(v, oneIf(len(v.GetStandDowns()) > 0)))
 	set(binary(watchOnly), oneIf(v.GetWatchOnly()))
 }
 
@@ -95,9 +97,9 @@ func ifSure(v *qmeshv1.SheddingView, value float64) float64 {
 // closed gives NaN for a position that is unknown or only pretended.
 func closed(state qmeshv1.FeederView_State, pretended bool) float64 {
 	switch state {
-	case qmeshv1.FeederView_STATE_ON, qmeshv1.FeederView_STATE_FAILED_TO_OPEN:
+	case qmeshv1.FeederView_STATE_ON, qmeshv1.FeederView_STATE_SPARED, qmeshv1.FeederView_STATE_FAILED_TO_OPEN:
 		return 1
-	case qmeshv1.FeederView_STATE_OFF, qmeshv1.FeederView_STATE_FAILED_TO_CLOSE, qmeshv1.FeederView_STATE_OUT:
+	case qmeshv1.FeederView_STATE_OFF, qmeshv1.FeederView_STATE_FAILED_TO_CLOSE, qmeshv1.FeederView_STATE_OUT, qmeshv1.FeederView_STATE_OPENED:
 		if !pretended {
 			return 0
 		}

@@ -21,7 +21,7 @@ func (d *Desk) asked(now time.Time) *step.Order {
 
 func (d *Desk) approve(r *qmeshv1.OrderRequest, dispatcher string, now time.Time) (o step.Order, _ error) {
 	switch ask := d.asked(now); {
-	case r.Mw != nil || r.GetRotateS() != 0 || r.GetGroups() != nil || r.GetStageMw() != 0 || r.GetStageS() != 0:
+	case r.Mw != nil || r.GetRotateS() != 0 || r.GetGroups() != nil || r.GetStageMw() != 0 || r.GetStageS() != 0 || r.GetExcept() != nil || r.GetInclude() != nil:
 		return o, errors.New("an approval takes the order as it was asked for, so give none of its fields")
 	case ask == nil:
 		return o, fmt.Errorf("no dispatcher has asked for an approval in the last %v", step.Lapse)

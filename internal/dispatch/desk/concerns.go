@@ -24,7 +24,7 @@ func (p *planner) blind() bool {
 }
 
 func (p *planner) stalled() bool {
-	return p.unfinished() && p.live(p.now) && p.now.Sub(p.Standing.Opened) >= stalledAfter
+	return p.unfinished() && p.live(p.now) && !p.halted(p.now) && p.now.Sub(p.Standing.Opened) >= stalledAfter
 }
 
 // excess returns the feeders that are off though the order does not need them, and that no stage is about to bring back.
@@ -78,21 +78,30 @@ func (p *planner) narrowed() (agent string, why error) {
 	return "", nil
 }
 
+// mostNamed is how many feeders or gateways a line names.
+const mostNamed = 10
+
 func names(feeders []*feeder) string {
-	const most = 10
-	var list []string
-	for _, f := range feeders[:min(len(feeders), most)] {
-		list = append(list, f.Name)
+	var all []string
+	for _, f := range feeders {
+		all = append(all, f.Name)
 	}
-	if len(feeders) > most {
-		list = append(list, fmt.Sprintf("and %d more", len(feeders)-most))
+	return list(all)
+}
+
+func list(names []string) string {
+	if len(names) > mostNamed {
+		names = append(names[:mostNamed:mostNamed], fmt.Sprintf("and %d more", len(names)-mostNamed))
 	}
-	return strings.Join(list, ", ")
+	return strings.Join(names, ", ")
 }
 
 func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	if p.clockIsSlow() {
 		lines = append(lines, "the newest step is dated ahead of this host's clock, so the host carries out no order")
+	}
+	if v.GetHalted() {
+		lines = append(lines, "a stand-down has ended the order, and its feeders stay as they are. After a resume, order again or restore")
 	}
 	if v.GetLapsed() {
 		lines = append(lines, fmt.Sprintf("the order has lapsed, since no step was saved for %v. Nothing more is switched until a dispatcher orders or restores", step.Lapse))
@@ -119,6 +128,16 @@ func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	}
 	if short := -p.surplusKW(); short > 0 && v.GetSettled() {
 		lines = append(lines, fmt.Sprintf("%v MW of the order are not off, and no feeder can make up for that now", megawatts(short)))
+		if spared := where(p.feeders, func(f *feeder) bool { return f.spared }); len(spared) > 0 {
+			lines = append(lines, "spared, until an order has them under --include: "+names(spared))
+		}
+		_, counted := p.charged()
+		if byName := where(counted, func(f *feeder) bool { return f.opened }); len(byName) > 0 {
+			lines = append(lines, "counted against the limit, until `qmesh close` has closed them: "+names(byName))
+		}
+		if counted = where(counted, func(f *feeder) bool { return !f.opened }); len(counted) > 0 {
+			lines = append(lines, "counted against the limit, until their gateways say that no step has them off: "+names(counted))
+		}
 	}
 	return lines
 }
@@ -140,7 +159,10 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	})
 	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
 	name("open again soon after its close, so protection may have tripped it", func(f *feeder) bool { return f.turn.Retripped && f.state == out })
-	name("off for too long", p.tooLong)
+	name("off for too long", func(f *feeder) bool { return p.tooLong(f) && f.turn.isOff() })
+	name("may be off for too long", func(f *feeder) bool { return p.tooLong(f) && !f.turn.isOff() })
+	name("opened by name, and reads closed", func(f *feeder) bool { return f.opened && f.state == on && f.unmoved })
+	name("spared, and not back on yet", func(f *feeder) bool { return f.spared && f.state == off })
 	name("off, though the table no longer lets orders shed it", func(f *feeder) bool { return f.turn.isOff() && !f.Ordered })
 	for _, gateway := range v.GetDiffering() {
 		lines = append(lines, fmt.Sprintf("the file of gateway %s differs from the table: %s", gateway, p.reports[gateway].differs))

@@ -42,6 +42,10 @@ type Memory struct {
 	Watches map[string]bool `json:"watches,omitempty"`
 	// Turns holds each feeder's latest, by its position in the table.
 	Turns map[int]*Turn `json:"turns"`
+	// Board holds the directives. It is nil in an earlier release's memory, and in a lost one.
+	Board *step.Board `json:"board,omitempty"`
+	// Gateways names the agents that have reported as such, whether or not the table has them.
+	Gateways map[string]bool `json:"gateways,omitempty"`
 }
 
 // Desk is one host's view of one authority's order. It is for one goroutine at a time.
@@ -53,10 +57,20 @@ type Desk struct {
 	// Ended gains each outage when it ends. The caller stores them, and takes them off.
 	Ended []Outage
 
+	// The caller sets PastRead once it has passed on the directives from before the start, but for those pruned before a date.
+	PastRead     bool
+	PrunedBefore time.Time
+
+	// told is by agent. recapped and carriedWords are when such a directive was last tried. Since outvoted, most gateways say that one has ended.
+	told                             map[string]told
+	recapped, carriedWords, outvoted time.Time
+
 	ledger step.Ledger
 	// recent holds the newest steps that the table allows, by rising slot.
 	recent  []*step.Motion
 	reports map[string]*heard
+	// carried holds the slot of the last step with a word on each feeder.
+	carried map[int]uint64
 	// newest is the slot of the last step that the table allows.
 	newest uint64
 	// polls are the latest steps, which every gateway should answer.
@@ -70,6 +84,7 @@ type Desk struct {
 	held, lapsed bool
 	// aheadSince is when the standing step was first seen to be dated ahead, and passedOver when a new one last was.
 	aheadSince, passedOver time.Time
+	early                  early
 }
 
 type poll struct {
@@ -79,8 +94,15 @@ type poll struct {
 
 // New returns a desk that has heard no report yet.
 func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) *Desk {
+	upgraded := memory.Turns != nil && memory.Board == nil
 	if memory.Turns == nil {
 		memory.Turns = map[int]*Turn{}
+	}
+	if memory.Gateways == nil {
+		memory.Gateways = map[string]bool{}
+	}
+	if memory.Board = cmp.Or(memory.Board, new(step.Board)); upgraded { // An earlier release knew no directives, so the history holds none.
+		memory.Board.Recapped = now
 	}
 	if memory.Watches == nil {
 		memory.Watches = map[string]bool{}
@@ -89,7 +111,10 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 		memory.Leader, memory.Covered = memory.Standing.Proposer, memory.Standing
 	}
 	memory.Standing.Notes = step.NotesIn(memory.Standing.ID)
-	return &Desk{Memory: memory, Table: table, Dispatchers: dispatchers, reports: map[string]*heard{}, started: now}
+	return &Desk{
+		Memory: memory, Table: table, Dispatchers: dispatchers, ledger: step.Ledger{Board: memory.Board}, PastRead: upgraded,
+		reports: map[string]*heard{}, told: map[string]told{}, carried: map[int]uint64{}, started: now,
+	}
 }
 
 // InTouch notes that the voters have just answered this host.
@@ -110,13 +135,14 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 	for _, m := range slices.SortedFunc(slices.Values(steps), func(a, b *step.Motion) int { return cmp.Compare(a.Slot, b.Slot) }) {
 		if m.Opened.Sub(now) > farAhead {
 			d.passedOver = now
+			d.early.keep(m.Slot, func(now time.Time) { d.Saved(now, m) })
 			continue
 		}
 		if d.ahead(now) && m.After >= d.Standing.Slot && d.Table.Check(m, &d.ledger) == nil { // It knew the standing step, so it is the later.
 			d.forgetFuture(now)
 		}
 		// Voters that check nothing could save anybody's order, which this host would then carry out in its own name.
-		if d.ledger.Add(m); d.Table.Check(m, &d.ledger) == nil {
+		if d.ledger.Add(d.Table, m); d.Table.Check(m, &d.ledger) == nil {
 			d.take(m, now)
 		} else if d.Table.Check(withTrips(*m, nil), &d.ledger) == nil {
 			// The table may have changed since. Its order has replaced the last all the same, and what no gateway reports on may have opened.
@@ -136,6 +162,7 @@ func (d *Desk) take(m *step.Motion, now time.Time) {
 	// A step that was overdue, or that a cut has kept from this host, does not show that the order has gone on.
 	stillLapsed := m.Order.Given == d.Standing.Order.Given && !d.live(now) && m.Opened.After(d.started) && now.After(m.Expires)
 	d.remember(m)
+	d.noteWords(m)
 	if g, _ := d.Table.Grant(m.Proposer); step.Covers(g, &m.Order) == nil && m.Outranks(&d.Covered) { // Check has found the grant.
 		d.Covered = step.Motion{Round: m.Round, Step: step.Step{Order: m.Order, Since: m.Since}}
 	}
@@ -150,7 +177,7 @@ func (d *Desk) take(m *step.Motion, now time.Time) {
 		d.Standing, d.lapsed, d.held, d.passedOver = *m, stillLapsed, false, time.Time{}
 		answered := d.answered(now)
 		d.polls = slices.DeleteFunc(d.polls, func(p poll) bool { return p.slot < answered.slot })
-		if m.Opened.After(d.started) && now.Before(m.Expires) {
+		if allCanRead := len(m.Words) == 0 || d.elders() == 0; allCanRead && m.Opened.After(d.started) && now.Before(m.Expires) {
 			d.polls = append(d.polls, poll{m.Slot, now})
 		}
 	}
@@ -173,7 +200,7 @@ func (d *Desk) ahead(now time.Time) bool { return d.Standing.Opened.Sub(now) > f
 
 // heedClock lets an order lapse that has been dated ahead for that long, or it would come back with its date.
 func (d *Desk) heedClock(now time.Time) {
-	switch {
+	switch d.early.heed(now); {
 	case !d.ahead(now):
 		d.aheadSince = time.Time{}
 	case d.aheadSince.IsZero() || now.Before(d.aheadSince):
@@ -185,7 +212,8 @@ func (d *Desk) heedClock(now time.Time) {
 
 // forgetFuture drops what was saved while all clocks ran ahead, and would outrank every true step. Its order lapses.
 func (d *Desk) forgetFuture(now time.Time) {
-	d.ledger, d.polls, d.Standing.Round, d.Standing.Since, d.newest = step.Ledger{}, nil, step.Round{}, 0, 0
+	d.ledger, d.polls, d.Standing.Round, d.Standing.Since, d.newest = step.Ledger{Board: d.Board}, nil, step.Round{}, 0, 0
+	clear(d.carried)
 	d.recent, d.resumed, d.Covered = nil, poll{}, step.Motion{}
 	for at, t := range d.Turns {
 		if t.Slot, t.Changed, t.Tripped, t.Released, t.Expires = 0, 0, now, (time.Time{}), (time.Time{}); !t.Held {

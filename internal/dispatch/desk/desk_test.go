@@ -51,6 +51,7 @@ func TestSilentBreakersCountAgainstTheLimit(t *testing.T) {
 }
 
 func TestRotationOpensFirstAndSharesTheOutage(t *testing.T) {
+	tooltest.Slow(t)
 	for _, limit := range []uint64{40, 60} {
 		w := newWorld(t, limit, tens(10)...)
 		w.body.Feeders[0].Priority = 9
@@ -254,7 +255,7 @@ func TestBreakerThatOpensAfterItWasGivenUpIsNotForgotten(t *testing.T) {
 	w.breakers[0].stuck = true
 	w.order(0, 10, 0)
 	w.run(5 * time.Second)
-	w.breakers[0].Position = report.Open
+	w.breakers[0].Position, w.breakers[0].Untripped = report.Open, false
 	w.report()
 	w.run(time.Hour)
 	w.wantView(0, 10, 10, "failed to close: f0")
@@ -317,7 +318,7 @@ func TestRenewalThatCrossesANewOrderDoesNotUndoIt(t *testing.T) {
 	w.order(1, 0, 0)
 	restore := w.ledger.Newest()
 	w.desks[0], w.ledger, w.now = leader, step.Ledger{}, w.now.Add(time.Second)
-	w.ledger.Add(before) // The voters have not seen the restore's tally yet either.
+	w.ledger.Add(w.table, before) // The voters have not seen the restore's tally yet either.
 	w.propose(0, renewal)
 	leader.Saved(w.now, restore)
 	w.run(2 * time.Minute)
@@ -381,7 +382,7 @@ func TestStepThatIsSavedLateRevivesNoLapsedOrder(t *testing.T) {
 	}
 	w.run(step.ValidFor)
 	w.stopped = false
-	w.ledger.Add(overdue)
+	w.ledger.Add(w.table, overdue)
 	for _, d := range w.desks {
 		d.Saved(w.now, overdue)
 	}

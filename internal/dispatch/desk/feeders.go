@@ -21,6 +21,8 @@ const (
 	failedToClose = qmeshv1.FeederView_STATE_FAILED_TO_CLOSE
 	silent        = qmeshv1.FeederView_STATE_SILENT
 	out           = qmeshv1.FeederView_STATE_OUT
+	spared        = qmeshv1.FeederView_STATE_SPARED
+	opened        = qmeshv1.FeederView_STATE_OPENED
 )
 
 // closeTakes is how long after a step's end its close may still be on its way to the desk.
@@ -37,8 +39,8 @@ type feeder struct {
 	why string
 	// fit is set if it is known to be closed, and could be closed again. unheard is set if it is too soon to know.
 	fit, unheard bool
-	// counts is set if its load is off towards the order.
-	counts, permit bool
+	// sheds is set if its load is off by an order, and counts if that goes towards the amount.
+	sheds, counts, spared, permit bool
 	// seen is set if a gateway says where it stands, closer if that is the one that can close it, and watchOnly if it only pretends.
 	seen, closer, watchOnly bool
 	// mayOpen is set while its trip is awaited, even if that has been taken back.
@@ -53,6 +55,8 @@ type feeder struct {
 	shedAside bool
 	// If it is out since a known time after a step closed it, restored and reopened date those two moves.
 	restored, reopened time.Time
+	// opened is set while it counts as opened by name, and unmoved if its gateway calls that missed.
+	opened, unmoved bool
 	// inStep is set if the standing step names it.
 	inStep bool
 }
@@ -91,6 +95,7 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 	s, seen := d.sight(at, now)
 	if seen {
 		f.load, f.permit, f.seen, f.closer = d.load(at, s.MW), s.Permit, true, s.closer
+		f.unmoved = s.Alarm == "missed" || s.Alarm == "held_back"
 		f.watchOnly = s.watchOnly && (t.WatchOnly || !t.isOff())
 		f.judge(s, d.stepOrder(s), drill)
 		f.judgeRelease(s, d.stepOrder(s))
@@ -116,7 +121,9 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 	if t.isOff() || f.mayOpen {
 		f.load = cmp.Or(t.Load, d.load(at, nil))
 	}
-	f.counts = t.isOff() && (t.wanted() || seen && (t.Withdrawn || s.knows(t.Changed, t)) && !f.mayClose) && (drill || !t.WatchOnly)
+	f.sheds = t.isOff() && (t.wanted() || seen && (t.Withdrawn || s.knows(t.Changed, t)) && !f.mayClose) && (drill || !t.WatchOnly)
+	f.opened = d.Board.OpenedBy(at).Slot > 0
+	d.setSpared(f, d.Board.Spares(at))
 	return f
 }
 

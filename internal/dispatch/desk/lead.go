@@ -68,7 +68,7 @@ func (d *Desk) Next(now time.Time) (next *step.Step, dispatcher string) {
 	p, dispatcher := d.standing(now)
 	pause := now.Sub(d.Standing.Opened)
 	renewAfter, leads := p.turnComes()
-	if !p.mayLend(dispatcher) || !leads && pause < renewAfter || pause >= leadFor || !d.live(now) || !p.unfinished() && !d.crossed() {
+	if d.halted(now) || d.awaitsOrder(now) || !p.mayLend(dispatcher) || !leads && pause < renewAfter || pause >= leadFor || !d.live(now) || !p.unfinished() && !d.crossed() && !d.owesWords() {
 		return nil, ""
 	}
 	var m moves

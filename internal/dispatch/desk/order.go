@@ -68,9 +68,16 @@ func (d *Desk) Plan(dispatcher string, r *qmeshv1.OrderRequest, now time.Time) (
 	if err != nil {
 		return nil, nil, err
 	}
-	p := &planner{Desk: d, now: now, began: now, feeders: d.survey(now)}
+	sparing, err := d.Sparing(dispatcher, r, now)
+	if err != nil {
+		return nil, nil, err
+	}
+	p := &planner{Desk: d, now: now, began: now, feeders: d.surveyAfter(sparing, now)}
 	if p.order, err = d.readOrder(r, dispatcher, grant, now); err != nil {
 		return nil, nil, err
+	}
+	if d.down() && p.order.KW == 0 {
+		return nil, nil, errors.New("nothing is closed: " + d.stillDown())
 	}
 	if err = step.Covers(grant, &p.order); errors.Is(err, step.ErrNeedsApproval) {
 		return p.ask(dispatcher, grant)
@@ -101,19 +108,22 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 		line = append(line, p.line(p.worthATry)...)
 	}
 	open := p.makeUp(line)
-	willBeOff := func(f *feeder) bool { return f.counts || f.mayOpen }
+	willBeOff := func(f *feeder) bool { return f.counts || f.mayOpen && !f.spared }
 	surplusKW := loadKW(open...) - p.shortKW()
 	restore := p.dispensable(p.longestOff((*feeder).closable), surplusKW)
 	m := p.afford(moves{open: open})
 	if len(open) == 0 {
-		if m.withdraw = p.failed(); m.none() {
+		if m.withdraw = p.failed(); m.none() && !p.down() {
 			m.release = p.stage(spare(restore, p.surplusKW()))
 		}
 	}
 	later := p.longestOff(func(f *feeder) bool { return willBeOff(f) && !f.closable() })
 	restore = append(restore, p.dispensable(later, surplusKW-loadKW(restore...))...)
+	if p.down() {
+		restore = nil
+	}
 	keep := where(p.feeders, func(f *feeder) bool { return willBeOff(f) && !slices.Contains(restore, f) })
-	restore = append(where(p.feeders, func(f *feeder) bool { return f.mayClose }), restore...)
+	restore = append(where(p.feeders, func(f *feeder) bool { return f.mayClose || f.spared && !f.counts && f.state == off && p.mayRelease(f) }), restore...)
 	waiting := slices.DeleteFunc(line, func(f *feeder) bool { return slices.Contains(open, f) })
 	var asker string
 	if p.order.Approver != "" {
@@ -125,13 +135,14 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 		Open: p.views(open), Keep: p.views(keep), Restore: p.views(restore), Waiting: p.views(waiting),
 		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: p.digest(*first, slices.Concat(open, keep)),
 		OrderedMw: megawatts(int64(p.order.KW)), RotateS: p.order.RotateSeconds, Asker: asker, OrderId: p.order.Given,
+		Spared:  p.views(where(p.feeders, func(f *feeder) bool { return f.spared })),
 		StageMw: megawatts(int64(p.order.StageKW)), StageS: p.order.StageSeconds,
 	}
 }
 
 // digest stays the same while the standing order is merely renewed.
 func (d *Desk) digest(first step.Step, off []*feeder) string {
-	first.After, first.Order.Given = 0, d.Standing.Order.Given
+	first.After, first.Words, first.Order.Given = 0, nil, d.Standing.Order.Given
 	shown := fmt.Append(first.Body(), d.drill())
 	for _, f := range off {
 		shown = fmt.Append(shown, " ", f.at)
@@ -148,9 +159,12 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	short, rotates := int64(p.order.KW)-loadKW(open...)-loadKW(keep...), p.order.RotateSeconds > 0
 	room := p.roomKW() - usualKW(open...)
 	fits := slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) <= room })
-	unfit := where(p.feeders, func(f *feeder) bool { return f.state == on && !f.fit && p.Table.MayOpen(&p.order, f.at) == nil })
+	unfit := where(p.feeders, func(f *feeder) bool {
+		return f.state == on && !f.fit && !f.spared && p.Table.MayOpen(&p.order, f.at) == nil
+	})
 	blind := where(open, func(f *feeder) bool { return f.state == silent })
 	warn(p.order.Approver != "", "an approval lets up to %s MW be off at once, to rotate and to make up for failures", step.MW(p.rights.LimitKW))
+	warn(p.down(), "%s stands down, so this order takes only its first step: it closes nothing, does not rotate, and makes up for no failure", p.Table.Authority)
 	warn(p.drill(), "every gateway only watches, so nothing will be switched")
 	warn(short > 0 && len(waiting) == 0, "it falls %v MW short: no other feeder can be shed", megawatts(short))
 	warn(short > 0 && len(waiting) > 0 && !fits, "it falls %v MW short: no other feeder fits within the limit of %s MW", megawatts(short), step.MW(p.rights.LimitKW))

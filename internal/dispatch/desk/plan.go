@@ -30,12 +30,14 @@ type moves struct {
 	withdraw []*feeder
 	// names is set if the step keeps a feeder that the standing one does not name. Only then can a later step release it.
 	names bool
+	// words is set if the step is only to carry gateways' words.
+	words bool
 	// recall holds unreleased feeders that are not off. The step keeps them, so that the next can release them.
 	recall []*feeder
 }
 
 func (m moves) none() bool {
-	return len(m.open)+len(m.release)+len(m.withdraw)+len(m.recall) == 0 && !m.names
+	return len(m.open)+len(m.release)+len(m.withdraw)+len(m.recall) == 0 && !m.names && !m.words
 }
 
 // due reports whether a feeder that is wanted off has had its turn, or is one that the order may no longer shed.
@@ -68,16 +70,16 @@ func (p *planner) surplusKW() int64 {
 
 // shortKW is what will still be missing once the breakers that are awaited have opened.
 func (p *planner) shortKW() int64 {
-	return -p.surplusKW() - loadKW(where(p.feeders, func(f *feeder) bool { return f.mayOpen })...)
+	return -p.surplusKW() - loadKW(where(p.feeders, func(f *feeder) bool { return f.mayOpen && !f.spared })...)
 }
 
-// roomKW is what the limit leaves. Unlike the voters, it also counts the feeders that have not been seen to close.
+// roomKW is what the limit leaves. It counts the feeders that have not been seen to close, and those that the voters count.
 // One that has left the table may never be, so it counts under later orders only while it reads open.
 func (p *planner) roomKW() int64 {
 	gone := where(p.gone(), func(f *feeder) bool { return f.seen || !p.inherited(f) })
 	held := where(p.feeders, func(f *feeder) bool { return f.turn.Held || p.mustKeep(f) })
-	_, unreleased := p.charged()
-	return int64(p.rights.LimitKW) - usualKW(slices.Concat(gone, held, unreleased)...)
+	_, counted := p.charged()
+	return int64(p.rights.LimitKW) - usualKW(slices.Concat(gone, held, counted)...)
 }
 
 // gone returns the feeders that have left the table while they were off.
@@ -105,7 +107,7 @@ func (p *planner) line(eligible func(*feeder) bool) []*feeder {
 	whole := max(p.order.Rotation(), p.rights.Rotation)
 	share := func(f *feeder) time.Duration { return f.turn.spent(p.now, whole).Round(p.rights.Rotation) }
 	line := where(p.feeders, func(f *feeder) bool {
-		return f.Ordered && !f.turn.Held && eligible(f) && p.rights.MaySwitch(f.Group) && p.Table.MayOpen(&p.order, f.at) == nil
+		return f.Ordered && !f.spared && !f.opened && !f.turn.Held && eligible(f) && p.rights.MaySwitch(f.Group) && p.Table.MayOpen(&p.order, f.at) == nil
 	})
 	slices.SortStableFunc(line, func(a, b *feeder) int {
 		return cmp.Or(cmp.Compare(share(a), share(b)), recent(a).Compare(recent(b)),
@@ -121,7 +123,7 @@ func (p *planner) rested(rest time.Duration) []*feeder {
 		if f.turn.Failed != "" {
 			rest = max(rest, retryAfter)
 		}
-		return f.fit && (f.watchOnly || !p.asDrill) && !p.yielded() && !f.turn.overruled(p.began) && (over.Before(p.began) || p.now.Sub(over) >= rest)
+		return f.fit && !p.standsDown(f.at) && (f.watchOnly || !p.asDrill) && !p.yielded() && !f.turn.overruled(p.began) && (over.Before(p.began) || p.now.Sub(over) >= rest)
 	})
 }
 
@@ -144,7 +146,7 @@ func (p *planner) makeUp(line []*feeder) []*feeder {
 // one gateway's own. So a gateway that waits alone gets one more try, if that leaves enough trips to make up for it.
 func (p *planner) retries() []*feeder {
 	unsent := where(p.feeders, func(f *feeder) bool {
-		return f.unsent && p.rights.MaySwitch(f.Group) && p.Table.MayOpen(&p.order, f.at) == nil
+		return f.unsent && !f.spared && p.rights.MaySwitch(f.Group) && p.Table.MayOpen(&p.order, f.at) == nil
 	})
 	if len(unsent) == 0 || p.yielded() || p.roomKW() < 0 {
 		return nil
@@ -164,15 +166,20 @@ func (p *planner) retries() []*feeder {
 func (p *planner) failed() []*feeder {
 	retries := p.retries()
 	return where(p.feeders, func(f *feeder) bool {
-		givenUp := f.turn.doubt != "" || f.unsent && !slices.Contains(retries, f)
+		givenUp := f.turn.doubt != "" || f.spared || f.unsent && !slices.Contains(retries, f)
 		return p.mayRelease(f) && !f.turn.isOff() && (f.state != opening || givenUp || p.order.KW == 0 && !f.unheard)
 	})
+}
+
+// awaitsReports reports whether a feeder that had failed to close counts no more only because this host has been cut off.
+func (p *planner) awaitsReports() bool {
+	return !p.couldHear(p.now) && slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.turn.isOff() && !f.turn.wanted() && !f.seen && !f.mayClose })
 }
 
 // next returns what to switch now.
 func (p *planner) next() moves {
 	open := pick(p.retries(), math.MaxInt64, p.tripsLeftKW())
-	if len(open) == 0 {
+	if len(open) == 0 && !p.awaitsReports() {
 		open = p.makeUp(p.rested(p.rights.Rotation / 2))
 	}
 	makeUp := p.afford(moves{open: open})
@@ -193,8 +200,8 @@ func (p *planner) next() moves {
 	if len(release) == 0 {
 		release = p.stage(p.unneeded())
 	}
-	pretended := p.longestOff(func(f *feeder) bool { return f.state == off && !f.counts })
-	if release = append(release, pretended...); len(release) > 0 || len(due) == 0 {
+	uncounted := p.longestOff(func(f *feeder) bool { return f.state == off && !f.counts }) // They are spared, or only pretended.
+	if release = append(release, uncounted...); len(release) > 0 || len(due) == 0 {
 		return moves{release: release}
 	}
 	return p.afford(p.relieve(due))
@@ -217,6 +224,9 @@ func (p *planner) step(m moves) *step.Step {
 	}
 	slices.Sort(s.Keep)
 	s.Withdraws = len(m.release) == 0 && drops(s, &p.Standing)
+	if m.words || p.wordsRide() {
+		p.addWords(s)
+	}
 	return s
 }
 

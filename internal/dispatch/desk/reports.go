@@ -25,10 +25,16 @@ type heard struct {
 	// at is when the report came, and sent when it left by the gateway's clock.
 	at, sent         time.Time
 	step             uint64
-	watchOnly        bool
+	watchOnly, sheds bool
 	refused, differs string
 	breakers         map[int]*report.Breaker
-	unreleased       []int
+	// elder is set if it is of version 6.
+	elder               bool
+	counted, unreleased []int
+	// word is its newest, or nil. believed is the verdict of the table judgedBy on that.
+	word     *step.Word
+	judgedBy *step.Table
+	believed bool
 }
 
 // Load is a feeder's, as it was measured or as the table gives it.
@@ -53,12 +59,17 @@ func (d *Desk) loadBefore(at int, slot uint64, now time.Time) Load {
 	return d.load(at, nil)
 }
 
+func bounded(feeders []int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(feeders[:min(len(feeders), report.MostCounted)])))
+}
+
 func clip(text string) string {
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), longestText)], ""))
 }
 
 // Reported takes a gateway's report.
 func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
+	d.noteBoards(from, r, now)
 	own := d.Table.Of(from)
 	for _, at := range d.unlisted() {
 		if slices.Contains(d.Table.Gateways(at), from) {
@@ -69,11 +80,15 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		return
 	}
 	h := &heard{
-		at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly,
+		at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly, sheds: r.Sheds,
 		differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
 	}
-	unreleased := r.Unreleased[d.Table.Authority]
-	h.unreleased = slices.Compact(slices.Sorted(slices.Values(unreleased[:min(len(unreleased), report.MostUnreleased)])))
+	h.elder, h.counted, h.unreleased = !r.Signs, bounded(r.Counted[d.Table.Authority]), bounded(r.Unreleased[d.Table.Authority])
+	if w := r.Words[d.Table.Authority]; w != nil && len(w.Feeders) <= len(own) {
+		h.word = w
+	} else if last := d.reports[from]; last != nil { // A standby may run as the same agent.
+		h.word = last.word
+	}
 	if len(r.RefusedIn) == 0 || slices.Contains(r.RefusedIn, d.Table.Authority) {
 		h.refused = clip(r.Refused)
 	}
@@ -119,7 +134,7 @@ func (d *Desk) resuming(now time.Time) bool {
 
 // silent reports whether a gateway has missed its regular reports, or has not answered a step.
 func (d *Desk) silent(h *heard, now time.Time) bool {
-	if h == nil || now.Sub(h.at) > 2*report.Every+confirmWithin {
+	if h == nil || now.Sub(h.at) > 2*report.Every+confirmWithin || h.sheds && now.Sub(h.at) > report.EveryInAShed+confirmWithin {
 		return true
 	}
 	asked := d.answered(now)
@@ -182,9 +197,16 @@ func (s sight) knows(slot uint64, t *Turn) bool {
 	return s.step >= slot || s.at.Sub(opened) > step.Lapse
 }
 
-// moved dates the breaker's last change, as far as that can be believed.
+// byAnotherHand reports whether it is known that the mesh has not opened a breaker that reads open.
+func (s sight) byAnotherHand() bool { return s.Untripped && !s.Permit }
+
+// moved dates the breaker's last change, as far as that can be believed. This host's clock is no bound while it is plainly slow.
 func (s sight) moved(notBefore time.Time) time.Time {
-	if s.Moved.Before(notBefore) || s.Moved.After(s.at) {
+	notAfter := s.at
+	if s.at.Before(notBefore) {
+		notAfter = notBefore.Add(step.Lapse)
+	}
+	if s.Moved.Before(notBefore) || s.Moved.After(notAfter) {
 		return s.at
 	}
 	return s.Moved
@@ -222,7 +244,7 @@ func (d *Desk) adopt(at int, s sight, now time.Time) {
 	if o.Wants == report.Closed && !s.Permit && o.Slot <= t.IdleRelease {
 		return // That release was only for the voters' count.
 	}
-	if t.Held || !stillShed || o.Slot <= t.Changed || o.Slot > s.step || d.live(now) && o.Slot > max(d.Standing.Slot, d.ledger.Newest().Slot) {
+	if t.Held || !stillShed || s.byAnotherHand() || o.Slot <= t.Changed || o.Slot > s.step || d.live(now) && o.Slot > max(d.Standing.Slot, d.ledger.Newest().Slot) {
 		return
 	}
 	t = &Turn{Slot: t.Slot, Changed: t.Changed, Tripped: s.moved(time.Unix(0, 0)), Held: true, Load: d.load(at, nil)}
@@ -246,16 +268,20 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 	slow := t.Off.IsZero() && !s.OtherShed && (now.Sub(t.Tripped) < 2*step.ValidFor || s.Permit && t.Slot > 0 && o.Slot >= t.Slot)
 	// A gateway of version 5 also calls a breaker open before its trip if it has found it so at a later start. It then gives no date.
 	foundOpen := o.Before == report.Open && s.closer && !cmp.Or(o.Took, s.Moved).IsZero()
-	byOthers := !s.Permit && (!t.On.IsZero() || t.Failed == openedByOthers || o.Wants == report.Open && (o.Undone || foundOpen))
+	byOthers := s.byAnotherHand() || !s.Permit && (!t.On.IsZero() || t.Failed == openedByOthers || o.Wants == report.Open && (o.Undone || foundOpen))
 	switch {
 	case t.isOff(), !t.Held && !slow, !s.knows(t.Slot, t):
 	case byOthers, !t.On.IsZero() && (o.Wants != report.Open || o.Undone && !s.Permit):
 		t.Failed = cmp.Or(t.Failed, openedByOthers)
 		t.Held = t.wanted() || t.Held && !s.knows(t.Changed, t)
+	case (s.Standby || !s.closer) && !s.Permit && !s.elder: // Only its closer knows whether the trip has left.
 	case !justEnded, s.Permit && !t.bounced:
 		t.bounced = justEnded
 		t.Held, t.Off, t.On, t.Failed, t.WatchOnly = true, s.moved(t.Tripped), time.Time{}, "", s.watchOnly
 		d.noteLoad(at, s)
+		if !s.watchOnly {
+			t.Stuck = ""
+		}
 	}
 }
 
@@ -273,6 +299,8 @@ func (d *Desk) stillOpen(at int, s sight, now time.Time) {
 	case tripped && o.Undone && t.OffBy == 0 && !s.Permit:
 		d.end(at, time.Time{}, now)
 		t.Failed = closedByOthers
+	case tripped && t.OffBy == 0 && s.byAnotherHand(): // The trip had begun to leave, and its device has refused it.
+		t.Off, t.Failed = time.Time{}, openedByOthers
 	}
 }
 
@@ -328,7 +356,7 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	switch {
 	case !s.knows(t.Changed, t):
 	case !t.wanted(): // A trip that has left cannot be taken back, and the contact may be slow to show it.
-		t.Held = t.undecided() && s.sent.Sub(t.Tripped) < confirmWithin && s.at.Sub(t.Tripped) < confirmWithin
+		t.Held = t.undecided() && s.sent.Sub(t.Tripped) < confirmWithin && (s.at.Sub(t.learned) < confirmWithin || !d.couldHear(now))
 		if t.waits && t.Released.Sub(t.Tripped) >= step.ValidFor {
 			t.doubt = waitedInVain
 		}
@@ -341,6 +369,9 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 		why := cmp.Or(s.refused, s.Why, "it still reads closed")
 		if !s.closer {
 			why = cmp.Or(s.refused, "it still reads closed, and "+d.whySilent(at, now))
+		}
+		if o.Slot == t.Slot && o.Wants == report.Open && s.closer && t.Failed == "" && !d.halted(now) && !d.standsDown(at) {
+			t.Stuck = why
 		}
 		if s.unloadedBy(o) && s.at.Sub(t.Tripped) < confirmWithin {
 			t.doubt = why

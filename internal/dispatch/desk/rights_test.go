@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -81,7 +80,6 @@ func TestOrderThatNoHostCarriesOnIsCalledStalled(t *testing.T) {
 }
 
 func TestThiefWhoBlocksClosesStaysWithinTheLimit(t *testing.T) {
-	tooltest.ExpectFailure(t, "K9", "20 MW are off")
 	swapAsAThief(t, true, step.Notes{})
 }
 

@@ -37,11 +37,23 @@ func TestOrderCountsTheTripsThatARestoreHasJustFailedToStop(t *testing.T) {
 }
 
 func TestShiftsThatHaveFailedInALongSweep(t *testing.T) {
+	tooltest.Slow(t)
 	for _, seed := range []uint64{
 		100273, 100581, 102779, 103452, 104052, 104441, 104633, 105442, 105823, 106235, 106434, 106504, 106810, 107309, 107835, 108886,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newShift(t, rand.New(rand.NewPCG(seed, 1))).play() })
 	}
+}
+
+func TestPlanKeepsOffAFeederWhoseGatewayHasMissedItsWithdrawal(t *testing.T) {
+	for _, seed := range []uint64{89255418, 89255162} {
+		newShift(t, rand.New(rand.NewPCG(seed, 1))).play()
+		newShift(t, rand.New(rand.NewPCG(seed, 2))).roughen().play()
+	}
+}
+
+func TestHostThatWasCutOffMakesUpForNoFeederThatHadFailedToClose(t *testing.T) {
+	newShift(t, rand.New(rand.NewPCG(720000246, 2))).roughen().play()
 }
 
 // The chief is d0. The junior is d1, and is held to group A.
@@ -52,6 +64,9 @@ type shift struct {
 	*world
 	draw  *rand.Rand
 	rough bool
+	// directs has the dispatchers give directives too, and keeps the judge's account of those.
+	directs bool
+	account
 	// standing is the last order that was given, and asked the junior's that waits for the chief.
 	standing, asked given
 	// wasOpen is where each breaker stood at the last look, and back when it came back, unless it is off again.
@@ -122,21 +137,27 @@ func (s *shift) play() {
 	}
 	s.restart(0)
 	s.restart(1)
+	left := s.endDirectives()
 	s.run(2*time.Minute, s.judge)
 	s.place(0, 0, false)
 	s.run(10*time.Minute, s.judge)
+	for _, at := range left {
+		s.byName(0, closeIt, at)
+		s.run(time.Minute, s.judge)
+	}
 	s.wantOff("")
 	s.wantView(0, 0, 0)
 	s.wantView(1, 0, 0)
 }
 
+type happening struct {
+	name string
+	do   func()
+}
+
 func (s *shift) strike() {
 	i, at, coin := s.draw.IntN(2), s.draw.IntN(len(s.breakers)), s.draw.IntN(3) == 0
 	b, order := s.breakers[at], func() { s.place(i, float64(8*s.draw.IntN(4)), coin) }
-	type happening struct {
-		name string
-		do   func()
-	}
 	events := []happening{
 		{"an order", order},
 		{"an order, and then a cut before its reports", func() {
@@ -162,6 +183,9 @@ func (s *shift) strike() {
 		}},
 		{"the frequency changes", func() { s.sag = coin }},
 		{"a feeder's exemption changes", func() { s.body.Feeders[max(1, at)].Ordered = !coin }},
+	}
+	if s.directs {
+		events = append(events, s.directives(i, at, coin)...)
 	}
 	if s.rough {
 		events = append(events,
@@ -231,6 +255,7 @@ func (s *shift) try(i int, request *qmeshv1.OrderRequest, account *given, order 
 	before := len(s.saved)
 	if s.propose(i, first); len(s.saved) > before {
 		*account = order
+		s.noteOrder(account == &s.standing)
 	}
 	for _, f := range plan.GetKeep() {
 		if at := f.GetNumber(); s.wasOpen[at] && !s.breakers[at].isOpen() {
@@ -259,8 +284,10 @@ func (s *shift) judge() {
 		if s.gateways[at/perGateway].cut {
 			s.lastCut = s.now
 		}
-		switch swaps = swaps || s.wasOpen[at] && !f.Ordered; {
+		switch swaps = swaps || s.wasOpen[at] && (!f.Ordered || s.spared[at]); {
 		case b.isOpen() == s.wasOpen[at]:
+		case s.forbids(at) != "":
+			s.fail("%s has been switched, %s", b.Name, s.forbids(at))
 		case b.isOpen() && (!f.Ordered || foreign || b.LockedOut), !b.isOpen() && foreign && s.steady():
 			s.fail("%s may not be switched", b.Name)
 		case b.isOpen():
@@ -271,8 +298,17 @@ func (s *shift) judge() {
 		s.wasOpen[at] = b.isOpen()
 	}
 	_, off := s.off()
-	switch exact := s.steady() && !swaps; {
-	case len(tripped) > 0 && off > s.standing.limitMW:
+	var byName float64
+	for at, b := range s.breakers {
+		if s.named[at] {
+			off -= b.mw
+		}
+		if f := s.body.Feeders[at]; s.named[at] && f.Ordered && (!s.standing.juniors || f.Group == "A") {
+			byName += b.mw
+		}
+	}
+	switch exact := s.steady() && !swaps && !s.halted; {
+	case len(tripped) > 0 && off+byName > s.standing.limitMW:
 		s.fail("the limit is passed")
 	case exact && len(tripped) > 0 && off-slices.Max(tripped) >= s.standing.mw:
 		s.fail("more has tripped than the order needs")
@@ -281,7 +317,9 @@ func (s *shift) judge() {
 	case exact && len(closed) > 0:
 		s.judgeStage(closed)
 	}
-	s.judgeScreens(off)
+	if s.judgeScreens(off); s.directs {
+		s.judgeDirectives()
+	}
 }
 
 func (s *shift) steady() bool { return s.now.Sub(s.lastCut) > step.ValidFor }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -24,6 +25,7 @@ func (w *world) inStages() func() {
 }
 
 func TestLowerOrderRestoresInStagesAndAsPlannedThoughTheOldFeedersAreDue(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		limitMW uint64
 		group   []string

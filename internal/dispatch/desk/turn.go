@@ -41,6 +41,8 @@ type Turn struct {
 	WatchOnly bool `json:"watchOnly,omitempty"`
 	// Failed is why it did not open, or did not stay open.
 	Failed string `json:"failed,omitempty"`
+	// Stuck is why its gateway could not open it, in this turn or an earlier one, until a trip has worked or a dispatcher has acknowledged that.
+	Stuck string `json:"stuck,omitempty"`
 	// Retripped is set if it has opened again after its close, as protection would make it, and has not been seen closed since.
 	Retripped bool `json:"retripped,omitempty"`
 
@@ -111,7 +113,7 @@ func (d *Desk) beginTurn(at int, m *step.Motion, now time.Time) {
 	default:
 		d.Turns[at] = &Turn{
 			Slot: m.Slot, Changed: m.Slot, Tripped: m.Opened, Earlier: last.spent(m.Opened, m.Order.Rotation()),
-			Held: true, Load: d.loadBefore(at, m.Slot, now), learned: now, retried: last.inLine(),
+			Held: true, Load: d.loadBefore(at, m.Slot, now), learned: now, retried: last.inLine(), Stuck: last.Stuck,
 		}
 	}
 }
@@ -130,7 +132,7 @@ func (d *Desk) followStanding(now time.Time) {
 		case unreleased()[at] && d.releaseIsIdle(at, now): // It is kept only to be released.
 			last.IdleRelease, d.Turns[at] = math.MaxUint64, last
 		case d.Table.MayOpen(&step.Order{}, at) == nil, d.unseen(at, now): // The step that opened it is not known here.
-			d.Turns[at] = &Turn{Slot: last.Slot, Changed: m.Slot, Tripped: m.Began(), Held: true, Load: d.load(at, nil), learned: now}
+			d.Turns[at] = &Turn{Slot: last.Slot, Changed: m.Slot, Tripped: m.Began(), Held: true, Load: d.load(at, nil), Stuck: last.Stuck, learned: now}
 		}
 	}
 	for at, t := range d.Turns {

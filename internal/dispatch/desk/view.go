@@ -72,7 +72,8 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 		Authority: d.Table.Authority, OrderedMw: megawatts(int64(p.order.KW)), OrderId: p.order.Given,
 		RotateS: p.order.RotateSeconds, Given: stamp(p.began), Slot: d.Standing.Slot, Dispatcher: d.Standing.Proposer,
 		Settled: p.settled() && !slices.ContainsFunc(p.feeders, (*feeder).expected),
-		Lapsed:  p.unfinished() && !d.live(now) && !d.ahead(now) && !p.moving(), WatchOnly: d.drill(),
+		Halted:  p.unfinished() && d.halted(now),
+		Lapsed:  p.unfinished() && !d.live(now) && !d.halted(now) && !d.ahead(now) && !p.moving(), WatchOnly: d.drill(),
 		Stalled: p.stalled(), ExcessMw: megawatts(loadKW(p.excess()...)), Unsure: p.clockIsSlow() || p.blind(),
 	}
 	v.Concerns = p.orderConcerns(v)
@@ -84,19 +85,25 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 			f.state, f.why = failedToOpen, f.turn.Failed
 		}
 	}
-	v.Feeders = p.views(where(p.feeders, func(f *feeder) bool { return f.turn.Held || f.switched() && (all || f.state != on) }))
+	p.showSpared()
+	p.showOpened()
 	v.Differing = slices.DeleteFunc(slices.Sorted(maps.Keys(d.reports)), func(gateway string) bool {
 		return d.reports[gateway].differs == "" || d.silent(d.reports[gateway], now)
 	})
 	v.Concerns = append(v.Concerns, p.feederConcerns(v)...)
+	d.showDirectives(v, now)
+	v.Reminders = p.remind()
+	v.Feeders = p.views(where(p.feeders, func(f *feeder) bool {
+		return f.turn.Held || f.spared || f.opened || f.switched() && (all || f.state != on)
+	}))
 	return v
 }
 
 func (p *planner) settled() bool {
-	if !p.live(p.now) || p.moving() {
+	if !p.live(p.now) || p.halted(p.now) || p.moving() {
 		return !p.moving()
 	}
-	return p.next().none() && len(p.unneeded()) == 0 && !slices.ContainsFunc(p.feeders, func(f *feeder) bool {
+	return p.next().none() && !p.awaitsWord() && len(p.unneeded()) == 0 && !slices.ContainsFunc(p.feeders, func(f *feeder) bool {
 		return f.turn.Held && !f.turn.wanted() && f.state == failedToOpen
 	})
 }

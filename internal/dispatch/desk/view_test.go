@@ -106,3 +106,50 @@ func TestDeskThatWasAwayBooksNoTimeForWhichAFeederWasOn(t *testing.T) {
 		}
 	}
 }
+
+func TestStuckFeederStaysInViewUntilATripHasWorked(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	wantReminders := func(n int) {
+		t.Helper()
+		w.order(0, 0, 0)
+		w.run(2 * time.Minute)
+		w.start(1, w.desks[1].Memory)
+		w.report()
+		if v := w.view(1); len(v.GetReminders()) != n || len(v.GetFeeders()) != n {
+			t.Error(v)
+		}
+	}
+	w.breakers[0].stuck = true
+	w.order(0, 10, 0)
+	wantReminders(1)
+	w.byHand(0, report.Open)
+	w.byHand(0, report.Closed)
+	if w.desks[1].Acknowledge([]string{"f0", "F1"}) == nil {
+		t.Error("it takes a misspelt name")
+	}
+	wantReminders(1)
+	w.breakers[0].stuck = false
+	w.order(0, 20, 0)
+	wantReminders(0)
+}
+
+func TestShedFeederIsSoonSilentThoughNoStepAsksItsGateway(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 30, 0)
+	w.stopped, w.gateways[0].cut = true, true
+	w.run(36 * time.Second)
+	if v := w.view(0); v.GetUnseenMw() != 20 || v.GetFeeders()[0].GetState() != qmeshv1.FeederView_STATE_SILENT {
+		t.Error(v)
+	}
+}
+
+func TestFeederThatWasNeverSeenOpenIsNotCalledOffForTooLong(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.gateways[1].cut = true
+	w.order(0, 30, time.Minute)
+	w.stopped = true
+	w.run(3 * time.Minute)
+	w.stopped = false
+	w.run(11 * time.Second)
+	w.wantConcern(0, "may be off for too long: f2")
+}

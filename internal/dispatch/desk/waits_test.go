@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -124,6 +125,14 @@ func crewOpensAFeederOfTheOrder(t *testing.T, whileItsTripWaits bool) {
 	feed()
 	w.run(2*time.Minute, w.report)
 	w.wantOff("f0 f1")
+	w.run(time.Hour)
+	w.start(1, desk.Memory{})
+	w.run(time.Minute)
+	for i, d := range w.desks {
+		if w.wantView(i, 10, 10); len(d.Ongoing())+len(d.Ended) != 1 {
+			t.Errorf("the outages are %v and %v", d.Ongoing(), d.Ended)
+		}
+	}
 }
 
 func TestFeederThatACrewOpensBeforeAnOrderIsNoPartOfIt(t *testing.T) {
@@ -131,7 +140,6 @@ func TestFeederThatACrewOpensBeforeAnOrderIsNoPartOfIt(t *testing.T) {
 }
 
 func TestFeederThatACrewOpensWhileItsTripWaitsIsNoPartOfTheOrder(t *testing.T) {
-	tooltest.ExpectFailure(t, "EY1", `"f0" are open`)
 	crewOpensAFeederOfTheOrder(t, true)
 }
 
@@ -157,4 +165,22 @@ func TestStuckBreakerWhoseTripHasWaitedIsMadeUpFor(t *testing.T) {
 	w.report()
 	w.run(15 * time.Second)
 	w.wantOff("f2")
+}
+
+func TestStandbyThatFirstTellsOfACrewsOpeningMakesItNoShed(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.body.Feeders[0].Gateways = append(w.body.Feeders[0].Gateways, w.body.Feeders[2].Gateways...)
+	w.desks[0].Table = step.NewTable(&w.body, "north")
+	w.gateways[1].lie = func(r *report.Report) {
+		seen := w.breakers[0].Breaker
+		seen.Standby, seen.Untripped = true, false
+		r.Breakers = append(r.Breakers, seen)
+	}
+	w.starve(1)
+	w.order(0, 10, 0)
+	w.gateways[0].cut = true
+	w.run(5 * time.Second)
+	w.byHand(0, report.Open)
+	w.run(time.Minute)
+	w.wantOff("f0 f2")
 }

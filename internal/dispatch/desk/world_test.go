@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
@@ -26,17 +27,24 @@ type world struct {
 	table    *step.Table
 	ledger   step.Ledger
 	saved    []*step.Motion
+	directed []*step.Directive
 	desks    [2]*desk.Desk
+	// astray, unless nil, is a desk whose clock is off by skew. It hears all, and its host can open no round.
+	astray   *desk.Desk
+	skew     time.Duration
 	breakers []*breaker
 	gateways []*gateway
 	// stopped is set while there is no quorum, and deaf while no report arrives.
 	sag, stopped, deaf bool
+	// carries is set once a breaker has been switched by name, so that the desks' own directives are saved.
+	carries bool
 	// mostNamed, unless it is 0, is how many feeders fit in a motion.
 	mostNamed int
-	// split is set while so few voters are up that a step needs both those that see a sag and those that do not.
-	split bool
-	// held is set if a step has been held in a sag since the last was saved.
-	held bool
+	// reported is when the gateways last did, and sheds is set if one of them then promised the next sooner.
+	reported time.Time
+	sheds    bool
+	// unreleased is what voters of version 6 count.
+	unreleased []int
 }
 
 type breaker struct {
@@ -45,8 +53,8 @@ type breaker struct {
 	stuck bool
 	// named is set if the last step that its gateway has had names it.
 	named bool
-	// released is when a step has first left it out since, whether or not its gateway has had that one.
-	released time.Time
+	// release is the step that has first left it out since, or nil. A gateway that has missed that one reads it before it closes.
+	release *step.Motion
 	// lag is how long its contact takes to show a trip, and meterLag how long its meter takes to show any move. shows is when the contact will, or zero.
 	lag, meterLag time.Duration
 	shows         time.Time
@@ -59,11 +67,19 @@ type breaker struct {
 }
 
 type gateway struct {
-	cut, watchOnly bool
-	step           uint64
-	unreleased     []int
-	lie            func(*report.Report)
+	cut, watchOnly, elder bool
+	step                  uint64
+	unreleased            []int
+	lie                   func(*report.Report)
+	// standing is the highest step that it has had, and word the last that it has signed.
+	standing step.Motion
+	word     *step.Word
+	// board has the directives, as far as it has not been cut off.
+	board step.Board
 }
+
+// substationKey is that of the gateways' host.
+var substationKey = keys.Standard.NewSigner(keys.Seed{})
 
 // newWorld has feeders f0, f1 and so on with the given MW, of which 0 marks an exempt one, and the dispatchers d0 and d1.
 func newWorld(t *testing.T, limitMW uint64, mw ...float64) *world {
@@ -73,15 +89,16 @@ func newWorld(t *testing.T, limitMW uint64, mw ...float64) *world {
 		b.Hosts, b.Agents = append(b.Hosts, manifest.Host{Name: fmt.Sprint("d", i)}), append(b.Agents, manifest.Agent{Name: fmt.Sprint("d", i), Host: manifest.HostID(i)})
 		b.Grants = append(b.Grants, manifest.Grant{Agent: manifest.AgentID(i), LimitKW: 1000 * limitMW, AloneKW: 1000 * limitMW, Rotation: time.Minute})
 	}
+	b.Hosts = append(b.Hosts, manifest.Host{Name: "substation", Key: substationKey.Public()})
 	for i, load := range mw {
 		if i%perGateway == 0 {
-			b.Agents, w.gateways = append(b.Agents, manifest.Agent{Name: fmt.Sprint("g", len(w.gateways))}), append(w.gateways, &gateway{})
+			b.Agents, w.gateways = append(b.Agents, manifest.Agent{Name: fmt.Sprint("g", len(w.gateways)), Host: 2}), append(w.gateways, &gateway{})
 		}
 		name := fmt.Sprint("f", i)
 		b.Feeders = append(b.Feeders, manifest.Feeder{Name: name, UsualKW: uint64(1000 * load), Ordered: load > 0, Gateways: []manifest.AgentID{manifest.AgentID(len(b.Agents) - 1)}})
-		w.breakers = append(w.breakers, &breaker{Breaker: report.Breaker{Name: name, Position: report.Closed}, mw: load})
+		w.breakers = append(w.breakers, &breaker{Breaker: report.Breaker{Name: name, Position: report.Closed, Untripped: true}, mw: load})
 	}
-	w.table = step.NewTable(b, "north")
+	w.table, w.ledger.Board = step.NewTable(b, "north"), new(step.Board)
 	w.start(0, desk.Memory{})
 	w.start(1, desk.Memory{})
 	w.report()
@@ -93,6 +110,10 @@ func tens(n int) []float64 { return slices.Repeat([]float64{10}, n) }
 // start gives a desk a copy of a memory, and the last hour's steps one by one, from the newest.
 func (w *world) start(i int, memory desk.Memory) {
 	w.desks[i] = desk.New(w.table, []string{fmt.Sprint("d", i)}, stored(memory), w.now)
+	for _, given := range slices.Backward(w.directed) {
+		w.desks[i].Directed(given, w.now)
+	}
+	w.desks[i].PastRead = true
 	for _, m := range slices.Backward(w.saved) {
 		if w.now.Sub(m.Opened) < time.Hour {
 			w.desks[i].Saved(w.now, m)
@@ -115,6 +136,7 @@ func (w *world) order(i int, mw float64, rotate time.Duration) *qmeshv1.OrderRes
 func (w *world) give(i int, request *qmeshv1.OrderRequest) *qmeshv1.OrderResponse {
 	w.Helper()
 	w.now = w.now.Add(time.Second)
+	w.spare(i, request)
 	first, plan, err := w.desks[i].Plan(fmt.Sprint("d", i), request, w.now)
 	if err != nil {
 		w.Fatal(err)
@@ -158,11 +180,15 @@ func (w *world) propose(i int, s *step.Step) {
 	if w.stopped {
 		return
 	}
-	allowsForASag := w.held && w.table.Vote(m, &w.ledger, true) == nil
-	if err := w.table.Vote(m, &w.ledger, false); err != nil && !allowsForASag {
+	var agreed bool
+	if w.eldersDecide() {
+		agreed = w.eldersAgree(m)
+	} else if err := w.table.Vote(m, &w.ledger, false); err != nil {
 		w.Fatalf("an honest desk's step was refused: %v", err)
-	} else if w.table.Vote(m, &w.ledger, w.sag) != nil || w.split && err != nil || w.mostNamed > 0 && len(m.Off()) > w.mostNamed {
-		w.held = w.held || w.sag || w.split
+	} else {
+		agreed = !w.sag || w.table.Vote(m, &w.ledger, true) == nil
+	}
+	if !agreed || w.mostNamed > 0 && len(m.Off()) > w.mostNamed {
 		w.desks[i].Held()
 		return
 	}
@@ -170,19 +196,19 @@ func (w *world) propose(i int, s *step.Step) {
 }
 
 func (w *world) save(m *step.Motion, obeyed bool) {
-	w.ledger.Add(m)
-	w.saved, w.held = append(w.saved, m), false
-	for _, d := range w.running() {
-		d.Saved(w.now, m)
-	}
+	w.saved, w.unreleased = append(w.saved, m), w.unreleasedAfter(m)
+	w.ledger.Add(w.table, m)
+	w.tell(func(d *desk.Desk, now time.Time) { d.Saved(now, m) })
 	for at, b := range w.breakers {
 		if m.Action(at) != step.Release {
-			b.released = time.Time{}
-		} else if b.released.IsZero() {
-			b.released = w.now
+			b.release = nil
+		} else if b.release == nil {
+			b.release = m
 		}
-		if g := w.gateways[at/perGateway]; !g.cut {
-			g.unreleased = w.ledger.Unreleased()
+		if g := w.gateways[at/perGateway]; !g.cut && (!g.elder || len(m.Words) == 0) {
+			if g.unreleased = w.unreleased; m.Outranks(&g.standing) {
+				g.standing = *m
+			}
 			if g.step = w.ledger.Newest().Slot; obeyed && (b.Order == nil || b.Order.Slot != m.Slot+1) && w.table.Lists(at) {
 				b.pretends = g.watchOnly
 				w.obey(b, m, m.Action(at))
@@ -200,14 +226,16 @@ func (w *world) obey(b *breaker, m *step.Motion, action step.Action) {
 		w.trip(b)
 	case action == step.Release && b.named:
 		b.Order, order.Wants, b.Hold, b.Alarm = order, report.Closed, false, ""
+		order.Slot, order.ID = b.release.Slot, b.release.ID
 		switch {
 		case b.Position == report.Closed && (!b.isOpen() || b.believed):
-		case !b.Permit || b.LockedOut || b.OtherShed || m.Withdraws:
+		case !b.Permit || b.LockedOut || b.OtherShed || b.release.Withdraws:
 			order.Stage, order.Took = report.Barred, time.Time{}
-		case w.sag, w.now.Sub(b.released) > step.ValidFor: // The close waits, until its step expires.
+		case w.sag, w.now.After(b.release.Expires): // The close waits, until its step expires.
 			order.Stage, order.Took = report.Due, time.Time{}
 		default:
 			b.Position, b.Moved, b.Permit, b.moves = report.Closed, w.now, false, append(b.moves, w.now)
+			b.Untripped = true
 		}
 	}
 	b.named = action != step.Release
@@ -220,7 +248,7 @@ func (w *world) trip(b *breaker) {
 		b.Alarm, b.Order.Stage, b.Order.Took = "missed", report.Sent, time.Time{}
 	default:
 		if b.Order.Stage, b.Order.Took = report.Sent, (time.Time{}); b.shows.IsZero() {
-			b.shows, b.moves = w.now.Add(b.lag), append(b.moves, w.now)
+			b.shows, b.moves, b.Untripped = w.now.Add(b.lag), append(b.moves, w.now), false
 		}
 		w.show(b)
 	}
@@ -255,7 +283,10 @@ func (w *world) byHand(at int, to report.Position) {
 	b := w.breakers[at]
 	if b.Position, b.Moved, b.Permit = to, w.now, false; b.Order != nil && b.Order.Stage == report.Done {
 		b.Order.Undone = b.Order.Undone || b.Order.Wants != to
+	} else if b.Order != nil && b.Order.Wants == to {
+		b.Order.Stage, b.Order.Took, b.Alarm = report.Done, w.now, ""
 	}
+	b.Untripped = b.Untripped || to == report.Closed
 	w.report()
 }
 
@@ -263,28 +294,60 @@ func (w *world) running() []*desk.Desk {
 	return slices.DeleteFunc(slices.Clone(w.desks[:]), func(d *desk.Desk) bool { return d == nil })
 }
 
+func (w *world) tell(hear func(d *desk.Desk, now time.Time)) {
+	for _, d := range w.running() {
+		hear(d, w.now)
+	}
+	if w.astray != nil {
+		w.astray.Next(w.now.Add(w.skew))
+		hear(w.astray, w.now.Add(w.skew))
+	}
+}
+
+func (w *world) wordOf(gateway int) *step.Word {
+	g := w.gateways[gateway]
+	word := &step.Word{Rank: g.standing.Rank()}
+	for at, b := range w.breakers {
+		if at/perGateway == gateway && w.table.Lists(at) && b.Untripped && g.standing.Action(at) == step.Release {
+			word.Feeders = append(word.Feeders, at)
+		}
+	}
+	if g.word == nil || g.word.Rank != word.Rank || !slices.Equal(g.word.Feeders, word.Feeders) {
+		signature := substationKey.Sign(step.WordDigest(keys.Hash{}, fmt.Sprint("g", gateway), word.Claim("north")))
+		g.word, word.Signature = word, signature[:]
+	}
+	return g.word
+}
+
 func (w *world) report() {
+	w.reported, w.sheds = w.now, false
+	dropped := slices.DeleteFunc(w.ledger.Feeders(), func(at int) bool { return w.ledger.Newest().Action(at) != step.Release })
 	for i, g := range w.gateways {
 		r := &report.Report{Sent: w.now, Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
-		r.Unreleased = map[string][]int{"north": g.unreleased}
+		if g.elder {
+			r.Unreleased = map[string][]int{"north": g.unreleased}
+		} else {
+			r.Boards = w.boardOf(g)
+			r.Signs, r.Counted, r.Words = true, map[string][]int{"north": dropped}, map[string]*step.Word{"north": w.wordOf(i)}
+		}
 		for _, b := range w.breakers[i*perGateway : min(len(w.breakers), (i+1)*perGateway)] {
 			lags := len(b.moves) > 0 && w.now.Sub(b.moves[len(b.moves)-1]) < b.meterLag
 			if b.MW = new(b.mw); (b.Position == report.Open || b.isOpen()) != lags {
 				b.MW = new(0.0)
 			}
 			told := b.Breaker
+			told.Untripped = told.Untripped && !g.elder
 			if b.Order != nil {
 				told.Order = new(*b.Order)
 			}
 			r.Breakers = append(r.Breakers, told)
 		}
-		if g.lie != nil {
+		r.Sheds = !g.elder && slices.ContainsFunc(r.Breakers, func(b report.Breaker) bool { return b.Hold })
+		if w.sheds = w.sheds || r.Sheds; g.lie != nil {
 			g.lie(r)
 		}
-		for _, d := range w.running() {
-			if !g.cut && !w.deaf {
-				d.Reported(fmt.Sprint("g", i), r, w.now)
-			}
+		if !g.cut && !w.deaf {
+			w.tell(func(d *desk.Desk, now time.Time) { d.Reported(fmt.Sprint("g", i), r, now) })
 		}
 	}
 }
@@ -293,7 +356,7 @@ func (w *world) report() {
 func (w *world) run(length time.Duration, checks ...func()) {
 	w.Helper()
 	for range length / time.Second {
-		if w.tick() || w.now.Second() == 0 {
+		if w.tick() || w.now.Second() == 0 || w.sheds && w.now.Sub(w.reported) >= report.EveryInAShed {
 			w.report()
 		}
 		for _, d := range w.running() {
@@ -308,6 +371,12 @@ func (w *world) run(length time.Duration, checks ...func()) {
 			if next, _ := d.Next(w.now); next != nil {
 				w.propose(i, next)
 				break
+			}
+			if w.carries && !w.stopped {
+				if next := d.NextDirective(w.now); next != nil {
+					w.enact(i, next)
+					break
+				}
 			}
 		}
 		for _, check := range checks {

@@ -26,6 +26,9 @@ const (
 	ProofForgedSilentVote
 	// ProofForgedParcel is ProofForgedBundle for a bundle under a waybill.
 	ProofForgedParcel
+	// ProofFalseDocket is against a host that has listed a false bundle, and ProofFalseParcel against one that has sealed a false docket or bundle.
+	ProofFalseDocket
+	ProofFalseParcel
 )
 
 // MaxEvidence is the size of the largest evidence that can be true.

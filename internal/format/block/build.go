@@ -18,6 +18,8 @@ const MaxReceipts = 256
 type Draft struct {
 	Receipts []*Group
 	Slices   []Slice
+	// Ahead asks for unsigned frames, and no block. Each slice then has only packets, at most MaxAhead, which are SelfSigned.
+	Ahead bool
 }
 
 // Slice is the packets for one neighbour: at most MaxPackets, which fit in a
@@ -25,9 +27,13 @@ type Draft struct {
 type Slice struct {
 	To      manifest.HostID
 	Packets []Packet
+	// Covers lists those that have gone ahead. They count towards MaxPackets.
+	Covers Entries
+	// Unsent says that only the log gets the slice. One to the host itself covers what came ahead on a connection that has ended.
+	Unsent bool
 }
 
-// Built is a signed block.
+// Built is a signed block, or only frames for a draft that goes ahead.
 type Built struct {
 	Header Header
 	// Frames has a frame for each of the draft's slices. They are good until the next Build.
@@ -103,6 +109,12 @@ func (s *Builder) Owes(neighbour manifest.HostID) bool {
 // Build signs the next block, and makes its frames.
 func (s *Builder) Build(draft *Draft) Built {
 	s.frames = slices.Grow(s.frames[:0], len(draft.Slices))[:len(draft.Slices)] // This uncovers earlier buffers.
+	if draft.Ahead {
+		for i := range draft.Slices {
+			s.frames[i] = s.appendAhead(s.frames[i][:0], draft.Slices[i].Packets)
+		}
+		return Built{Frames: s.frames}
+	}
 	s.top.reset()
 	s.record = s.record[:0]
 	s.addReceipts(draft.Receipts)
@@ -152,13 +164,12 @@ func (s *Builder) addSlice(frame wire.Writer, out *Slice) []byte {
 			s.skipped = append(s.skipped, s.roots[height%MaxGap])
 		}
 	}
-	s.told[out.To] = s.Height + 1
-	s.cutRuns(out.Packets)
-	putHashes(&frame, s.skipped)
-	frame.Count(len(s.runs))
-	for i := range s.runs {
-		s.runs[i].put(&frame)
+	if !out.Unsent {
+		s.told[out.To] = s.Height + 1
 	}
+	s.cutRuns(out.Covers, out.Packets)
+	putHashes(&frame, s.skipped)
+	s.putRuns(&frame)
 	s.top.add(s.slice.commit(out.To, s.skipped, s.runs))
 
 	groups, author := s.slice.top.nodes[1:s.slice.top.leaves], s.author()
@@ -177,9 +188,16 @@ func (s *Builder) addSlice(frame wire.Writer, out *Slice) []byte {
 	return frame
 }
 
-// cutRuns divides packets into runs.
-func (s *Builder) cutRuns(packets []Packet) {
-	s.runs, s.scratch = s.runs[:0], s.scratch[:0]
+func (s *Builder) putRuns(frame *wire.Writer) {
+	frame.Count(len(s.runs))
+	for i := range s.runs {
+		s.runs[i].put(frame)
+	}
+}
+
+// cutRuns divides a frame's content into runs.
+func (s *Builder) cutRuns(covered Entries, packets []Packet) {
+	s.runs, s.scratch = appendCovers(s.runs[:0], covered), s.scratch[:0]
 	for len(packets) > 0 {
 		n := 1
 		for n < min(len(packets), MaxGroup) && continues(&packets[n-1], &packets[n]) {
@@ -196,7 +214,7 @@ func (s *Builder) cutRuns(packets []Packet) {
 				run.carried |= 1 << p.Index
 				*Entries(s.scratch[start:]).At(int(p.Index)) = p.Entry
 			} else {
-				s.scratch.Raw(p.Entry[:])
+				s.scratch.Raw(p.Listed()[:])
 			}
 		}
 		run.entries = Entries(slices.Clip(s.scratch[start:]))
@@ -205,8 +223,8 @@ func (s *Builder) cutRuns(packets []Packet) {
 }
 
 func continues(last, next *Packet) bool {
-	if last.Flooded || next.Flooded {
-		return last.Flooded == next.Flooded
+	if last.SelfSigned() || next.SelfSigned() {
+		return last.runTag() == next.runTag()
 	}
 	return last.Group == next.Group && (next.Group == nil || last.Index < next.Index)
 }

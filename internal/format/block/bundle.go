@@ -23,28 +23,51 @@ const (
 	MaxBundleLeaves = signing.MaxLeavesBeforeHash
 )
 
-// Bundle is something that its origin has signed for junctions to flood. Bundles travel end to end, in a Parcel.
-type Bundle struct {
+// Stamp says who signed a bundle or a docket, and which of that host's it is.
+type Stamp struct {
 	Manifest    uint64
 	Host        manifest.HostID
 	Incarnation signing.Incarnation
-	// Leaves are those of the ballots in the payload. The one signature covers them too, as a batch.
-	Leaves []byte
-	// Sequence counts the bundles of one incarnation.
+	// Sequence counts those of one kind and incarnation.
 	Sequence uint64
-	Payload  []byte
+}
+
+func (s *Stamp) putSigner(w *wire.Writer) {
+	w.Uint(s.Manifest)
+	wire.PutID(w, s.Host)
+	s.Incarnation.Put(w)
+}
+
+func (s *Stamp) readSigner(r *wire.Reader) {
+	s.Manifest, s.Host, s.Incarnation = r.Uint(), readHost(r), signing.ReadIncarnation(r)
+}
+
+func stampOf(author signing.Author, sequence uint64) Stamp {
+	return Stamp{author.Manifest.Number, author.Host, author.Incarnation, sequence}
+}
+
+// statement takes bytes that end with the signature.
+func (s *Stamp) statement(purpose keys.Purpose, body, raw []byte) signing.Statement {
+	signature := keys.Signature(raw[len(raw)-len(keys.Signature{}):])
+	return signing.Statement{Purpose: purpose, Manifest: s.Manifest, Host: s.Host, Incarnation: s.Incarnation, Body: body, Signature: signature}
+}
+
+// Bundle is something that its origin has signed for junctions to flood.
+type Bundle struct {
+	Stamp
+	// Leaves are those of the ballots in the payload. The one signature covers them too, as a batch.
+	Leaves  []byte
+	Payload []byte
 	// Raw is the whole bundle, as its origin wrote it.
 	Raw []byte
 }
 
 // NewBundle returns the bytes of a bundle that the author has signed.
 func NewBundle(author signing.Author, sequence uint64, leaves, payload []byte) []byte {
-	b := Bundle{Leaves: leaves, Sequence: sequence, Payload: payload}
+	b := Bundle{Stamp: stampOf(author, sequence), Leaves: leaves, Payload: payload}
 	s := author.Sign(signing.PurposeBatch, b.batch())
 	w := make(wire.Writer, 0, len(leaves)+len(payload)+128)
-	w.Uint(s.Manifest)
-	wire.PutID(&w, s.Host)
-	s.Incarnation.Put(&w)
+	b.putSigner(&w)
 	w.Count(len(leaves) / signing.LeafSize)
 	w.Raw(leaves)
 	w.Uint(sequence)
@@ -53,10 +76,16 @@ func NewBundle(author signing.Author, sequence uint64, leaves, payload []byte) [
 	return w
 }
 
-// Read reads the next bundle of a packet. It does not check the signature.
-func (b *Bundle) Read(r *wire.Reader) {
+// DecodeBundle reads what NewBundle wrote. It does not check the signature.
+func DecodeBundle(raw []byte) (b Bundle, err error) {
+	r := wire.NewReader(raw)
+	b.read(r)
+	return b, r.Finish()
+}
+
+func (b *Bundle) read(r *wire.Reader) {
 	start := r.Offset()
-	b.Manifest, b.Host, b.Incarnation = r.Uint(), readHost(r), signing.ReadIncarnation(r)
+	b.readSigner(r)
 	b.Leaves, b.Sequence, b.Payload = r.Raw(r.Count(MaxBundleLeaves)*signing.LeafSize), r.Uint(), r.Bytes(MaxBundle)
 	r.Raw(len(keys.Signature{}))
 	b.Raw = r.Since(start)
@@ -73,8 +102,7 @@ func (b *Bundle) batch() []byte {
 
 // Statement returns what the origin of a bundle that was read without error has signed, if it is genuine: a batch of its leaves and its hash.
 func (b *Bundle) Statement() signing.Statement {
-	signature := keys.Signature(b.Raw[len(b.Raw)-len(keys.Signature{}):])
-	return signing.Statement{Purpose: signing.PurposeBatch, Manifest: b.Manifest, Host: b.Host, Incarnation: b.Incarnation, Body: b.batch(), Signature: signature}
+	return b.statement(signing.PurposeBatch, b.batch(), b.Raw)
 }
 
 // ForgedBundle returns the proof that the frame's signer sent a bundle with a bad signature, at an offset in a packet of its own.
@@ -88,7 +116,7 @@ func (f *Frame) ForgedBundle(packet *Packet, offset int) blame.Proof {
 }
 
 // CheckForgedBundle checks that a host signed for a packet of its own, with a bundle in it that the stated origin did not sign.
-// Stored proofs have this form. No packet that begins with a waybill can make one.
+// Stored proofs have this form. No parcel can make one, since it begins with noNumber.
 func CheckForgedBundle(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	r := wire.NewReader(evidence)
 	cited := readCitation(r)
@@ -123,7 +151,7 @@ func bundleAt(r *wire.Reader, offset int) (found *Bundle, sums []keys.Hash) {
 	for r.Left() > 0 {
 		var b Bundle
 		start := r.Offset()
-		if b.Read(r); r.Err() != nil {
+		if b.read(r); r.Err() != nil {
 			break
 		}
 		if sums = append(sums, keys.Sum(b.Raw)); start == offset {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/signing"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 func TestBundleSignsItsBallotsAndNoPartOfItsHashStandsForOne(t *testing.T) {
@@ -23,9 +22,8 @@ func TestBundleSignsItsBallotsAndNoPartOfItsHashStandsForOne(t *testing.T) {
 		return err
 	}
 	for _, count := range []int{1, MaxBundleLeaves} {
-		var bundle Bundle
 		leaves := slices.Repeat(cast.Leaf(voter.Manifest), count)
-		bundle.Read(wire.NewReader(NewBundle(voter, 1, leaves, []byte("replies"))))
+		bundle, _ := DecodeBundle(NewBundle(voter, 1, leaves, []byte("replies")))
 		if err := within(cast, bundle.Statement()); err != nil {
 			t.Errorf("one of %d ballots: %v", count, err)
 		}

@@ -16,21 +16,28 @@ const MaxTree = 4 << 10
 // maxHold bounds Course.Hold.
 const maxHold = time.Second
 
-// Beside says how a flood with a tree takes the other links of its scope.
+// Beside says how a flood takes the links that are not in its tree.
 type Beside byte
 
-// A flood that takes them Slowly rides in frames of messages.
+// A flood that takes them Slowly rides in frames of messages. One that takes them Soon waits a moment at each for any other frame.
 const (
 	AtOnce Beside = iota
 	Slowly
 	Never
+	Soon
 	numBesides
 )
 
 // Course says where a flood goes, and how its answers come back. The zero value is the whole mesh.
 type Course struct {
-	// Scope holds the hosts that it may cross. Empty is all that are not removed; one that is must be named.
-	Scope wire.Bits
+	Bound Bound
+	// Reach counts only if the bound is InRing.
+	Reach Reach
+	// Scope names hosts that it may cross. It crosses a removed host only if that is named, or as a LastResort.
+	Scope      wire.Bits
+	LastResort bool
+	// Fast keeps it off slow links that have no way round them, even in its tree.
+	Fast bool
 	// Tree is from EncodeTree, in the flood's manifest. The flood takes its links at once, and answers come up them.
 	Tree   []byte
 	Beside Beside
@@ -40,23 +47,28 @@ type Course struct {
 }
 
 func (c *Course) put(w *wire.Writer) {
-	scope := c.Scope
-	for len(scope) > 0 && scope[len(scope)-1] == 0 {
-		scope = scope[:len(scope)-1]
+	w.Byte(byte(c.Bound))
+	if c.Bound == InRing {
+		c.Reach.put(w)
 	}
-	w.Bytes(scope)
+	w.Set(c.Scope)
+	w.Bool(c.LastResort)
+	w.Bool(c.Fast)
 	w.Bytes(c.Tree)
-	if len(c.Tree) > 0 {
-		w.Byte(byte(c.Beside))
+	if w.Byte(byte(c.Beside)); len(c.Tree) > 0 {
 		w.Count(min(c.Depth, MaxRoute))
 		w.Count(int(min(c.Hold, maxHold) / time.Millisecond))
 	}
 }
 
 func readCourse(r *wire.Reader) Course {
-	c := Course{Scope: r.Bits(manifest.MaxHosts), Tree: r.Bytes(MaxTree)}
-	if len(c.Tree) > 0 {
-		c.Beside, c.Depth = Beside(r.Below(int(numBesides))), r.Below(MaxRoute+1)
+	c := Course{Bound: Bound(r.Below(int(numBounds)))}
+	if c.Bound == InRing {
+		c.Reach = readReach(r)
+	}
+	c.Scope, c.LastResort, c.Fast, c.Tree = r.Set(manifest.MaxHosts), r.Bool(), r.Bool(), r.Bytes(MaxTree)
+	if c.Beside = Beside(r.Below(int(numBesides))); len(c.Tree) > 0 {
+		c.Depth = r.Below(MaxRoute + 1)
 		c.Hold = time.Duration(r.Below(int(maxHold/time.Millisecond)+1)) * time.Millisecond
 	}
 	return c

@@ -61,9 +61,14 @@ type hop struct {
 
 func (l *line) send(from, to manifest.HostID, receipts []*Group, packets ...Packet) hop {
 	l.Helper()
-	built := l.builders[from].Build(&Draft{Receipts: receipts, Slices: []Slice{{To: to, Packets: packets}}})
+	return l.sendSlice(from, receipts, Slice{To: to, Packets: packets})
+}
+
+func (l *line) sendSlice(from manifest.HostID, receipts []*Group, out Slice) hop {
+	l.Helper()
+	built := l.builders[from].Build(&Draft{Receipts: receipts, Slices: []Slice{out}})
 	h := hop{&Frame{}, slices.Clone(built.Frames[0]), slices.Clone(built.Record)}
-	if err := h.Decode(h.data, to); err != nil {
+	if err := h.Decode(h.data, out.To); err != nil {
 		l.Fatal(err)
 	}
 	if _, err := h.Verify(l.chain); err != nil {

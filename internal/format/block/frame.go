@@ -15,7 +15,11 @@ import (
 // Frame is a neighbour's slice of a block, decoded. The zero value is ready for
 // Decode, which uses the same buffers each time.
 type Frame struct {
+	// Ahead says that nobody has signed the frame. Its Header then has only the sender's Manifest.
+	Ahead  bool
 	Header Header
+	// Covered lists the packets that the frame says have gone ahead of it.
+	Covered Entries
 	// Skipped holds the roots of the blocks since the connection's last frame. The caller may keep it.
 	Skipped []keys.Hash
 	Runs    []Run
@@ -44,6 +48,10 @@ func (r *Run) put(w *wire.Writer) {
 		w.Raw(r.groupMAC[:])
 		w.Uint(r.carried)
 	}
+	if r.tag == tagCovered {
+		w.Raw(r.entries)
+		return
+	}
 	packets := r.Packets
 	for i := range r.entries.Len() {
 		if r.Forwarded() && r.carried&(1<<i) == 0 {
@@ -56,6 +64,10 @@ func (r *Run) put(w *wire.Writer) {
 }
 
 func (r *Run) putPacket(w *wire.Writer, p *Packet) {
+	if r.Sealed() {
+		PutSealed(w, p.Raw, p.Seal)
+		return
+	}
 	w.Bytes(p.Raw)
 	if r.Flooded() {
 		w.Count(p.Trail.Len())
@@ -70,12 +82,19 @@ func (f *Frame) Decode(data []byte, to manifest.HostID) error {
 	clear(f.packets)
 	f.to, f.Receipt, f.Runs, f.packets, f.entries = to, nil, f.Runs[:0], f.packets[:0], f.entries[:0]
 	clear(f.floods)
-	f.floods = f.floods[:0]
+	f.floods, f.Covered = f.floods[:0], f.Covered[:0]
 	r := &f.reader
 	*r = *wire.NewReader(data)
-	f.read(r)
+	if f.Ahead = CountAhead(data) > 0; f.Ahead {
+		f.readAhead(r)
+	} else {
+		f.read(r)
+	}
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("frame: %w", err)
+	}
+	if f.Ahead {
+		return nil
 	}
 	for i := range f.Runs {
 		if !f.Runs[i].Forwarded() {
@@ -91,18 +110,31 @@ func (f *Frame) Decode(data []byte, to manifest.HostID) error {
 
 func (f *Frame) read(r *wire.Reader) {
 	f.Skipped = readHashes(r, MaxGap-1)
-	for n := r.Count(MaxPackets); n > 0 && r.Err() == nil; n-- {
-		f.Runs = append(f.Runs, f.readRun(r))
-	}
+	f.readRuns(r)
 	f.groupMACs = r.Raw(r.Count(MaxPackets) * len(GroupMAC{}))
 	f.Header, f.path = readRootless(r), readPath(r, maxSlicePath)
+}
+
+func (f *Frame) readRuns(r *wire.Reader) {
+	for n := r.Count(MaxPackets); n > 0 && r.Err() == nil; n-- {
+		f.Runs = append(f.Runs, f.readRun(r))
+		if covered := f.Covered.Len(); covered > MaxAhead || covered+len(f.packets) > MaxPackets {
+			r.Fail("over %d packets, or over %d covered", MaxPackets, MaxAhead)
+		}
+	}
 }
 
 func (f *Frame) readRun(r *wire.Reader) Run {
 	run := Run{tag: r.Byte(), carried: math.MaxUint64}
 	count := r.Count(MaxGroup)
 	switch run.tag {
-	case tagOwn, tagFloods:
+	case tagOwn, tagFloods, tagSealed:
+	case tagCovered:
+		if run.entries = r.Raw(count * entrySize); count == 0 {
+			r.Fail("an empty run")
+		}
+		f.Covered = append(f.Covered, run.entries...)
+		return run
 	case tagForwarded:
 		start := r.Offset()
 		header := readInclusionProof(r).header
@@ -123,16 +155,19 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 			continue
 		}
 		packet := f.readPacket(r, &run)
-		f.packets, f.entries = append(f.packets, packet), append(f.entries, packet.Entry[:]...)
+		f.packets, f.entries = append(f.packets, packet), append(f.entries, packet.Listed()[:]...)
 	}
-	if len(f.packets) == firstPacket || len(f.packets) > MaxPackets {
-		r.Fail("an empty run, or over %d packets", MaxPackets)
+	if len(f.packets) == firstPacket {
+		r.Fail("an empty run")
 	}
 	run.Packets, run.entries = slices.Clip(f.packets[firstPacket:]), slices.Clip(f.entries[firstEntry:])
 	return run
 }
 
 func (f *Frame) readPacket(from *wire.Reader, r *Run) (packet Packet) {
+	if r.Sealed() {
+		return ReadSealed(from)
+	}
 	var ok bool
 	if raw := from.Bytes(maxPacket); r.Flooded() {
 		flood, err := ReadFlood(raw)
@@ -150,6 +185,9 @@ func (f *Frame) readPacket(from *wire.Reader, r *Run) (packet Packet) {
 
 // Signed returns the signature check which shows that a neighbour signed all of the frame, with the key that it has now.
 func (f *Frame) Signed(chain *manifest.Chain) (keys.Signed, error) {
+	if f.Ahead {
+		return keys.Signed{}, signing.ErrBadSignature
+	}
 	if err := f.Header.addresses(chain, f.to); err != nil {
 		return keys.Signed{}, err
 	}
@@ -179,7 +217,12 @@ func (f *Frame) Accept() signing.Statement {
 }
 
 // Groups returns the number of groups that the frame covers.
-func (f *Frame) Groups() int { return f.slice.top.leaves - 1 }
+func (f *Frame) Groups() int {
+	if f.Ahead {
+		return 0
+	}
+	return f.slice.top.leaves - 1
+}
 
 // appendProof appends the inclusion proof of group i.
 func (f *Frame) appendProof(w wire.Writer, i int) []byte {
@@ -214,7 +257,7 @@ func (f *Frame) citeRun(run int) citation {
 
 // citeEntry cites the run that lists one of the sender's own packets or floods.
 func (f *Frame) citeEntry(tag byte, entry *Entry) citation {
-	return f.citeRun(slices.IndexFunc(f.Runs, func(r Run) bool { return r.tag == tag && r.entries.has(entry) }))
+	return f.citeRun(slices.IndexFunc(f.Runs, func(r Run) bool { return r.leafTag() == tag && r.entries.has(entry) }))
 }
 
 // Follows reports whether the frame is the next on its connection after last.
@@ -250,7 +293,7 @@ func (f *Frame) CheckRun(chain *manifest.Chain, run int) *blame.Proof {
 	return cited.proof(blame.ProofForgedRelay)
 }
 
-// ForgedFlood returns the proof that the sender passed on a flood whose signature is bad.
+// ForgedFlood returns the proof that the sender passed on a flood or a sealed packet whose signature is bad.
 func (f *Frame) ForgedFlood(envelope *Envelope) *blame.Proof {
 	entry := envelope.entry(new(wire.Writer))
 	cited := f.citeEntry(tagFloods, &entry)

@@ -168,9 +168,10 @@ func FuzzRelayCannotBeFramed(f *testing.F) {
 		NewPacket(manifest.Path{a, b}, wire.PortGather, wire.ClassRound, 0, []byte("no")),
 	}
 	f.Add(l.send(a, b, nil, append(votes, messages...)...).data)
+	f.Add(l.sendSlice(a, nil, Slice{To: b, Packets: append(l.sealed(2), votes...), Covers: votes[0].Entry[:]}).data)
 	f.Fuzz(func(t *testing.T, signed []byte) {
 		var in Frame
-		if in.Decode(signed, b) != nil || in.Header.Host != a {
+		if in.Decode(signed, b) != nil || in.Ahead || in.Header.Host != a {
 			return
 		}
 		l := *l

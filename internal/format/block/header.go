@@ -34,6 +34,9 @@ const (
 	// Only hosts of version 5 wrote these two.
 	tagUnproved
 	tagUnsigned
+	// These two mark runs in a frame. Their leaves are those of floods.
+	tagSealed
+	tagCovered
 )
 
 // Header is the signed summary of a block.

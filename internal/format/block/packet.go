@@ -124,6 +124,8 @@ type Packet struct {
 	Index uint8
 	// Group is what a routed packet came in, or nil if it is the host's own.
 	Group *Group
+	// Seal is nil unless the origin has signed a routed packet. It then needs no Group.
+	Seal *PacketSeal
 	// Raw is the packet as its origin wrote it.
 	Raw []byte
 	// Trail lists the hosts that a flood has passed, from its origin to its sender. Nobody signs it.

@@ -3,7 +3,6 @@ package block
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -12,169 +11,119 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-const (
-	// MaxParcel is the most bytes in a parcel. A proof holds one.
-	MaxParcel = 15 << 10
-	// MaxCited is the most waybills in a parcel.
-	MaxCited = 16
-	// MaxLoad is the most bytes of those and its bundles.
-	MaxLoad = MaxParcel - maxSeals - 3
-)
+// MaxParcel is the most bytes in a parcel, which is the payload of a sealed packet on wire.PortBundles. A proof holds one.
+const MaxParcel = 15 << 10
 
-// sealsFollow begins a parcel that is sealed. It is no number, so no bundle begins with it.
-var sealsFollow = []byte{0x80, 0}
+// noNumber begins a parcel. No bundle begins with it.
+var noNumber = []byte{0x80, 0}
 
-// Load is what a parcel carries: bundles, and the waybills of the parcels in which they came to its sender.
-type Load struct {
-	Cited   []*Waybill
-	Bundles [][]byte
-	// Sums has the hash of each bundle.
-	Sums []keys.Hash
+// Item is a part of a parcel: a docket and its bodies, or else one bundle of the parcel's own sender.
+type Item struct {
+	// Docket is empty for a bundle.
+	Docket Docket
+	// Bodies has an entry for each that the docket lists. It is empty for one that crosses the same way in another item.
+	Bodies [][]byte
 }
 
-func (l *Load) putCited(w *wire.Writer) {
-	w.Count(len(l.Cited))
-	for _, cited := range l.Cited {
-		w.Raw(cited.signed)
-		w.Bytes(cited.contents)
+// Docketed returns the item in which an author lists some bundles.
+func Docketed(author signing.Author, sequence uint64, bodies ...[]byte) Item {
+	sums := make([]keys.Hash, len(bodies))
+	for i, body := range bodies {
+		sums[i] = keys.Sum(body)
 	}
+	return Item{NewDocket(author, sequence, sums), bodies}
 }
 
-// contents returns those of its waybill.
-func (l *Load) contents() []byte {
-	w := wire.Borrow()
-	defer w.Return()
-	l.putCited(w)
-	contents := make([]byte, hashSize, hashSize+len(l.Sums)*markSize)
-	for i := range l.Sums {
-		w.Raw(l.Sums[i][:])
-		contents = append(contents, l.Sums[i][:markSize]...)
-	}
-	all := keys.Sum(*w)
-	copy(contents, all[:])
-	return contents
-}
+// BeginParcel returns a parcel with no items, in a buffer that may have held another.
+func BeginParcel(buffer []byte) []byte { return append(buffer[:0], noNumber...) }
 
-// Seal signs for at most MaxSealed loads. It returns how each of their parcels begins.
-func Seal(author signing.Author, loads ...Load) []byte {
-	seals := make([]byte, 0, len(loads)*hashSize)
-	for i := range loads {
-		seal := keys.Sum(loads[i].contents())
-		seals = append(seals, seal[:]...)
-	}
-	s := author.Sign(purposeSeals, seals)
-	return slices.Concat(sealsFollow, s.Encode())
-}
-
-// AppendTo completes a parcel that Seal has begun.
-func (l *Load) AppendTo(parcel wire.Writer) []byte {
-	l.putCited(&parcel)
-	for _, bundle := range l.Bundles {
-		parcel.Raw(bundle)
+// NewParcel returns a parcel of some items.
+func NewParcel(items ...Item) []byte {
+	parcel := BeginParcel(nil)
+	for i := range items {
+		parcel = items[i].AppendTo(parcel)
 	}
 	return parcel
 }
 
-// NewParcel returns bundles under a signature of their own.
-func NewParcel(author signing.Author, cited []*Waybill, bundles ...[]byte) []byte {
-	load := Load{Cited: cited, Bundles: bundles}
-	for _, bundle := range bundles {
-		load.Sums = append(load.Sums, keys.Sum(bundle))
+// AppendTo adds the item to a parcel.
+func (it *Item) AppendTo(parcel wire.Writer) []byte {
+	parcel.Bytes(it.Docket.Raw)
+	for _, body := range it.Bodies {
+		parcel.Bytes(body)
 	}
-	return load.AppendTo(Seal(author, load))
+	return parcel
 }
 
-// Parcel is the start of a packet's payload on wire.PortBundles. Its sender answers for the signature of
-// each bundle that follows, unless a waybill excuses it. A host's own bundles need no such start.
-type Parcel struct {
-	// Signed says that there is one. Own then has the sender's statement, and lists the bundles after Complete.
-	Signed bool
-	Own    Waybill
-	Cited  []*Waybill
-}
-
-// Read checks no signature. It returns a reader at the first bundle.
-func (p *Parcel) Read(payload []byte) *wire.Reader {
+// ReadParcel returns a reader at a parcel's first item.
+func ReadParcel(payload []byte) *wire.Reader {
 	r := wire.NewReader(payload)
-	if p.Signed = bytes.HasPrefix(payload, sealsFollow); !p.Signed {
-		return r
-	}
-	r.Raw(len(sealsFollow))
-	p.Own.readSeals(r)
-	p.Cited = make([]*Waybill, r.Count(MaxCited))
-	for i := range p.Cited {
-		p.Cited[i] = &Waybill{}
-		p.Cited[i].readSeals(r)
-		p.Cited[i].contents = r.Bytes(maxContents)
+	if len(payload) > MaxParcel || !bytes.Equal(r.Raw(len(noNumber)), noNumber) {
+		r.Fail("no parcel")
 	}
 	return r
 }
 
-// Complete makes the parcel's own waybill from the hashes of all its bundles, and reports whether that IsSealed.
-func (p *Parcel) Complete(sums []keys.Hash) bool {
-	p.Own.contents = (&Load{Cited: p.Cited, Sums: sums}).contents()
-	return len(sums) <= MaxMarks && p.Own.IsSealed()
-}
-
-// Pleads reports whether a cited waybill might excuse a bundle. It checks no signature, and looks up no manifest.
-func (p *Parcel) Pleads(b *Bundle) bool { return len(p.pleas(b)) > 0 }
-
-// pleas returns the cited waybills that list a bundle. No junction ever took one on trust under another manifest's waybill.
-func (p *Parcel) pleas(b *Bundle) []*Waybill {
-	sum := keys.Sum(b.Raw)
-	return slices.DeleteFunc(slices.Clone(p.Cited), func(w *Waybill) bool { return w.Manifest != b.Manifest || !w.Lists(Mark(sum[:])) })
-}
-
-// Excused reports whether a cited waybill shows that the sender had a bundle from the junction before it.
-func (p *Parcel) Excused(chain *manifest.Chain, b *Bundle) (bool, error) {
-	genuine := slices.DeleteFunc(p.pleas(b), func(w *Waybill) bool { return !w.IsSealed() || !p.mayHaveChecked(chain, &w.Statement) })
-	if len(genuine) == 0 {
-		return false, nil
+// Read reads the next item, and reports whether there was one. It checks no signature or hash, and uses the memory of Bodies again.
+func (it *Item) Read(r *wire.Reader) bool {
+	if r.Err() != nil || r.Left() == 0 {
+		return false
 	}
-	m, err := chain.At(b.Manifest)
-	if err != nil {
-		return false, err
+	it.Docket, it.Bodies = Docket{}, it.Bodies[:0]
+	if raw := r.Bytes(maxDocket); len(raw) > 0 {
+		var err error
+		if it.Docket, err = DecodeDocket(raw); err != nil {
+			r.Fail("%v", err)
+		}
 	}
-	mesh := m.Graph()
-	return slices.ContainsFunc(genuine, func(w *Waybill) bool { return slices.Contains(mesh.Chained(int(w.Host)), int(p.Own.Host)) }), nil
+	for range max(1, it.Docket.Len()) {
+		it.Bodies = append(it.Bodies, r.Bytes(MaxBundle))
+	}
+	return r.Err() == nil
 }
 
-func (p *Parcel) mayHaveChecked(chain *manifest.Chain, s *signing.Statement) bool {
-	return signedUnder(chain, &Header{Manifest: p.Own.Manifest}, s)
-}
-
-// ForgedParcel returns the proof that a parcel's sender passed on a bundle with a bad signature, at an offset.
-func ForgedParcel(payload []byte, offset int) blame.Proof {
+// FalseParcel returns the proof that a sealed packet's item, given by its number, is one that no honest host sends.
+func FalseParcel(raw []byte, seal *PacketSeal, item int) blame.Proof {
 	var w wire.Writer
-	w.Bytes(payload)
-	w.Count(offset)
-	return blame.Proof{Kind: blame.ProofForgedParcel, Evidence: w}
+	PutSealed(&w, raw, seal)
+	w.Count(item)
+	return blame.Proof{Kind: blame.ProofFalseParcel, Evidence: w}
 }
 
-// CheckForgedParcel checks that a host sealed a bundle which the stated origin did not sign, and for which it has no excuse.
-func CheckForgedParcel(chain *manifest.Chain, evidence []byte) blame.Verdict {
+// CheckFalseParcel checks that proof. A sealer answers for a docket's signature, and for sending just what it lists. Whether that is true is for the docket's signer.
+func CheckFalseParcel(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	r := wire.NewReader(evidence)
-	payload, offset := r.Bytes(MaxParcel), r.Below(MaxParcel)
+	packet, number := ReadSealed(r), r.Below(MaxParcel)
 	if err := r.Finish(); err != nil {
 		return blame.Refuted(err)
 	}
-	var p Parcel
-	forged, sums := bundleAt(p.Read(payload), offset)
-	if forged == nil || !p.Complete(sums) {
-		return blame.Refuted(ErrNoOffence)
+	// Items are read from the first on, or a voter could hide a false one inside its bundle and so frame every junction.
+	var it Item
+	items := ReadParcel(packet.Payload())
+	for range number + 1 {
+		if packet.Entry.Port() != wire.PortBundles || !it.Read(items) {
+			return blame.Refuted(ErrNoOffence)
+		}
 	}
-	key, err := p.Own.Verify(chain)
-	if err != nil {
-		return blame.Failed(fmt.Errorf("the parcel of host %d: %w", p.Own.Host, err))
+	seal := packet.Seal.Statement()
+	return convictSigner(chain, &seal, func() string { return it.offence(chain, &seal) })
+}
+
+func (it *Item) offence(chain *manifest.Chain, seal *signing.Statement) string {
+	d := &it.Docket
+	if d.Len() == 0 {
+		if b, err := DecodeBundle(it.Bodies[0]); err == nil && b.Host != seal.Host {
+			return fmt.Sprintf("sent replies in the name of %s under no docket", name(chain, b.Host))
+		}
+		return falseBundle(chain, seal.Manifest, it.Bodies[0])
 	}
-	if statement := forged.Statement(); p.mayHaveChecked(chain, &statement) {
-		return blame.Refuted(ErrNoOffence)
+	for i, body := range it.Bodies {
+		if len(body) > 0 && keys.Sum(body) != d.Sum(i) {
+			return fmt.Sprintf("passed on replies under a docket of %s, which does not list them", name(chain, d.Host))
+		}
 	}
-	switch excused, err := p.Excused(chain, forged); {
-	case err != nil:
-		return blame.Failed(err)
-	case excused:
-		return blame.Refuted(ErrNoOffence)
+	if s := d.Statement(); mayHaveChecked(chain, seal.Manifest, &s) {
+		return ""
 	}
-	return blame.Proved(blame.Finding{Host: p.Own.Host, Key: key, Offence: fmt.Sprintf("%s, in its incarnation %v", forged.offence(chain), p.Own.Incarnation)})
+	return fmt.Sprintf("passed on replies under a docket in the name of %s, which that host did not sign", name(chain, d.Host))
 }

@@ -16,9 +16,11 @@ type Record struct {
 	// Header has the root that the record's content gives.
 	Header Header
 	// IsBrief says that the record lists no packets, and has no Sent.
-	IsBrief  bool
-	Received []Received
-	Sent     []Sent
+	IsBrief bool
+	// IsThinned says that it lacks some receipts and runs.
+	IsThinned bool
+	Received  []Received
+	Sent      []Sent
 
 	top, receipts tree
 	slices        []keys.Hash
@@ -33,6 +35,7 @@ type Received struct {
 
 	leaf receiptLeaf
 	raw  []byte // The leaf's bytes.
+	at   int    // Its place among the receipts.
 }
 
 // Sent is a frame that a block sent.
@@ -72,9 +75,12 @@ func (record *Record) HasHearsay() bool {
 }
 
 // DecodeRecord reads a full or a brief record. It checks no signature.
-func DecodeRecord(data []byte) (*Record, error) {
+func DecodeRecord(data []byte) (*Record, error) { return decodeRecord(data, formBrief) }
+
+func decodeRecord(data []byte, lastForm int) (*Record, error) {
 	r := wire.NewReader(data)
-	record := &Record{IsBrief: r.Bool()}
+	form := r.Below(lastForm + 1)
+	record := &Record{IsBrief: form == formBrief, IsThinned: form == formThinned}
 	record.Received = wire.List(r, MaxReceipts, record.readReceived)
 	if record.IsBrief {
 		record.slices = readHashes(r, manifest.MaxDegree)
@@ -92,7 +98,7 @@ func DecodeRecord(data []byte) (*Record, error) {
 		record.top.add(record.receipts.build())
 	}
 	record.top.nodes = append(record.top.nodes, record.slices...)
-	record.Header.Root = record.top.build()
+	record.Header.Root, record.Received = record.top.build(), withoutElided(record.Received)
 	for i := range record.Received {
 		in, self := &record.Received[i], record.Header.Host
 		in.Header = in.leaf.inclusionProof.headerOver(self, self, in.leaf.entries)
@@ -101,6 +107,9 @@ func DecodeRecord(data []byte) (*Record, error) {
 }
 
 func (record *Record) readReceived(r *wire.Reader) (in Received) {
+	if in.at = len(record.receipts.nodes); record.readElided(r, &record.receipts) {
+		return in
+	}
 	start := r.Offset()
 	in.leaf.inclusionProof = readInclusionProof(r)
 	inclusionProof := r.Since(start)
@@ -121,6 +130,10 @@ func (record *Record) readSent(r *wire.Reader) Sent {
 	r.Fill(link[:])
 	out.sent.add(link)
 	out.leaves = wire.List(r, MaxPackets, func(r *wire.Reader) sentLeaf {
+		if record.readElided(r, &out.sent) {
+			out.raw = append(out.raw, nil)
+			return sentLeaf{tag: tagOwn, to: out.To}
+		}
 		start := r.Offset()
 		leaf := readSentLeaf(r)
 		out.raw = append(out.raw, r.Since(start))
@@ -165,7 +178,7 @@ func (checked Checked) Replay(chain *manifest.Chain, record *Record) (*blame.Pro
 	}
 	for i := range record.Received {
 		if in := &record.Received[i]; in.leaf.offence(chain, checked, header) != "" {
-			cited := citation{*header, in.raw, record.top.appendPath(record.receipts.appendPath(nil, i), 0)}
+			cited := citation{*header, in.raw, record.top.appendPath(record.receipts.appendPath(nil, in.at), 0)}
 			return cited.proof(blame.ProofFalsifiedLog), nil
 		}
 	}

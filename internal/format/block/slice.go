@@ -12,7 +12,7 @@ import (
 const MaxPackets = 1024
 
 // Run is the packets of a frame that have one provenance: the sender's own, or
-// floods, or some of one group that the sender received.
+// floods, or sealed packets, or some of one group that the sender received. A run that covers earlier ones has none.
 type Run struct {
 	Packets []Packet
 	// Floods has each of the Packets decoded, in a run of floods that was received.
@@ -33,6 +33,8 @@ func (p *Packet) runTag() byte {
 	switch {
 	case p.Flooded:
 		return tagFloods
+	case p.Seal != nil:
+		return tagSealed
 	case p.Group != nil:
 		return tagForwarded
 	}
@@ -45,9 +47,19 @@ func (r *Run) Forwarded() bool { return r.tag == tagForwarded }
 // Flooded reports whether the run holds floods.
 func (r *Run) Flooded() bool { return r.tag == tagFloods }
 
+// Sealed reports whether the run holds sealed packets.
+func (r *Run) Sealed() bool { return r.tag == tagSealed }
+
+func (r *Run) leafTag() byte {
+	if r.tag == tagSealed || r.tag == tagCovered {
+		return tagFloods
+	}
+	return r.tag
+}
+
 // putLeaf says "I gave host to these packets, and this is where they came from".
 func (r *Run) putLeaf(w *wire.Writer, to manifest.HostID) {
-	w.Byte(r.tag)
+	w.Byte(r.leafTag())
 	wire.PutID(w, to)
 	if r.Forwarded() {
 		w.Raw(r.inclusionProof)
@@ -97,6 +109,9 @@ func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run) keys
 		start := len(s.leaves)
 		runs[i].putLeaf(&s.leaves, to)
 		s.sent.add(keys.Sum(s.leaves[start:]))
+		if runs[i].tag == tagCovered {
+			s.cuts[0].entries = append(s.cuts[0].entries, runs[i].entries...)
+		}
 		for j := range runs[i].Packets {
 			s.place(to, &runs[i].Packets[j])
 		}
@@ -112,14 +127,14 @@ func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run) keys
 
 func (s *slice) place(to manifest.HostID, p *Packet) {
 	at := 0
-	if !p.Flooded {
+	if !p.SelfSigned() {
 		if next := p.Route().After(to); next != to {
 			at = s.cutFor(next, p.Entry.Class())
 		}
 	}
 	c := &s.cuts[at]
 	s.places = append(s.places, place{at, c.entries.Len()})
-	c.entries = append(c.entries, p.Entry[:]...)
+	c.entries = append(c.entries, p.Listed()[:]...)
 }
 
 func (s *slice) cutFor(next manifest.HostID, class wire.Class) int {

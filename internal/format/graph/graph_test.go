@@ -145,3 +145,34 @@ func TestBetweennessSharesAPairAmongItsShortestPaths(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestWidestMatchesBruteForce(t *testing.T) {
+	width := func(a, b int) int64 { return int64(1 + (a*b+a+b)%5) }
+	for seed := range uint64(200) {
+		g := randomGraph(seed)
+		var want int64
+		for _, path := range allPaths(g, []int{0}, 2) {
+			narrowest := int64(math.MaxInt64)
+			for i := 1; i < len(path); i++ {
+				narrowest = min(narrowest, width(path[i-1], path[i]))
+			}
+			want = max(want, narrowest)
+		}
+		if got := g.Widest(width)(0, 2); got != want {
+			t.Fatalf("seed %d: the widest path has %d, not %d", seed, got, want)
+		}
+	}
+}
+
+func TestSearchThatStopsEarlyKeepsOnlyFinishedPaths(t *testing.T) {
+	cost := func(a, b int) int { return 1 + (a*b+a+b)%5 }
+	for seed := range uint64(200) {
+		g := randomGraph(seed)
+		whole, part := g.Cheapest(0, cost), g.CheapestUntil(0, cost, func(v int) bool { return v == 2 })
+		for v := range g.Len() {
+			if reached := slices.Contains(part.Order, v); reached != (part.Path(v) != nil) || reached && !slices.Equal(part.Path(v), whole.Path(v)) {
+				t.Fatalf("seed %d: the path to %d is %v after %v, and should be %v", seed, v, part.Path(v), part.Order, whole.Path(v))
+			}
+		}
+	}
+}

@@ -9,14 +9,15 @@ const Impassable = -1
 type Cost func(from, to int) int
 
 // Cheapest returns the cheapest paths from root. Distances are sums of costs.
-func (g *Graph) Cheapest(root int, cost Cost) Tree { return g.cheapestUntil(root, Unreachable, cost) }
+func (g *Graph) Cheapest(root int, cost Cost) Tree { return g.CheapestUntil(root, cost, nil) }
 
 // CheapestPath is Cheapest(from, cost).Path(to), without the work for nodes that are farther away.
 func (g *Graph) CheapestPath(from, to int, cost Cost) []int {
-	return g.cheapestUntil(from, to, cost).Path(to)
+	return g.CheapestUntil(from, cost, func(v int) bool { return v == to }).Path(to)
 }
 
-func (g *Graph) cheapestUntil(root, goal int, cost Cost) Tree {
+// CheapestUntil is Cheapest, but tells enough of each node that it reaches, nearest first. Once that returns true, the rest count as unreachable.
+func (g *Graph) CheapestUntil(root int, cost Cost, enough func(v int) bool) Tree {
 	t := newTree(g.Len())
 	if !g.Has(root) {
 		return t
@@ -29,7 +30,12 @@ func (g *Graph) cheapestUntil(root, goal int, cost Cost) Tree {
 			continue
 		}
 		t.Order = append(t.Order, v)
-		if v == goal {
+		if enough != nil && enough(v) {
+			for _, c := range queue {
+				if c.distance == t.Distance[c.node] {
+					t.Parent[c.node], t.Distance[c.node] = Unreachable, Unreachable
+				}
+			}
 			break
 		}
 		for _, w := range g.Neighbours(v) {

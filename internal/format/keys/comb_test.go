@@ -7,6 +7,8 @@ import (
 	"github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestBothLibrariesKeepAPointAlike(t *testing.T) {
@@ -18,6 +20,7 @@ func TestBothLibrariesKeepAPointAlike(t *testing.T) {
 }
 
 func TestCombsGiveTheShareThatCirclAloneWould(t *testing.T) {
+	tooltest.Slow(t)
 	order, base := new(big.Int).SetBytes(bls12381.Order()), new(big.Int).SetUint64(curveSeed)
 	base.Mul(base, base)
 	edges := []*big.Int{order, base, new(big.Int).Sub(order, base)}

@@ -54,6 +54,8 @@ type Suite interface {
 	Verify(key Public, digest Hash, sig Signature) bool
 	// VerifyBatch gives Verify's verdict on each entry, faster.
 	VerifyBatch(batch []Signed) []bool
+	// Favour makes checks under some keys cheaper from now on, in place of those that it was last given. It takes as long as eight checks for each.
+	Favour(keys []Public)
 	// NewRoster prepares the keys of an electorate's seats, whose possession was checked at enrolment.
 	NewRoster(seats []SeatKey) Roster
 	// Hint returns bytes that spare the receiver of some shares most of the work of adding them. It is cheap for shares that were just signed.

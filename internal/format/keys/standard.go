@@ -55,24 +55,29 @@ func expand(key Public) *ed25519.ExpandedPublicKey {
 }
 
 func (s *standard) Verify(key Public, digest Hash, sig Signature) bool {
-	signed := Signed{key, digest, sig}
-	return s.frequent.passes(&signed) || s.verifyAlone(&signed)
+	signed, verdict := []Signed{{key, digest, sig}}, []bool{false}
+	s.frequent.pass(signed, verdict)
+	return verdict[0] || s.verifyAlone(&signed[0])
 }
+
+func (s *standard) Favour(keys []Public) { s.frequent.favour(keys) }
 
 func (s *standard) verifyAlone(signed *Signed) bool {
 	expanded := s.hosts.get(signed.Key, maxCachedKeys, expand)
 	return expanded != nil && ed25519.VerifyExpanded(expanded, signed.Digest[:], signed.Signature[:])
 }
 
-// A batch of minBatch is faster than its single checks, and one of largeBatch than checks by table.
-const minBatch, largeBatch = 3, 8
+// A batch of minBatch is faster than its single checks.
+const minBatch = 3
 
 var spareVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
 func (s *standard) VerifyBatch(batch []Signed) []bool {
-	verdicts, open := make([]bool, len(batch)), make([]int, 0, len(batch))
+	verdicts := make([]bool, len(batch))
+	s.frequent.pass(batch, verdicts)
+	var open []int
 	for i := range batch {
-		if verdicts[i] = len(batch) < largeBatch && s.frequent.passes(&batch[i]); !verdicts[i] {
+		if !verdicts[i] {
 			open = append(open, i)
 		}
 	}

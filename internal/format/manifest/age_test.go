@@ -115,6 +115,7 @@ func TestAStartReadsFewFilesAndAChangeIsSmall(t *testing.T) {
 }
 
 func TestAnExcerptGivesTheElectorateAndSaysWhatItCannotJudge(t *testing.T) {
+	tooltest.Slow(t)
 	a := newAged(false, 3000)
 	a.grow(60, false)
 	files := tooltest.Must(a.Excerpt(0, 3))

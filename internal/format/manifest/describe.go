@@ -44,7 +44,7 @@ func (b *Body) Facts() (lines []string) {
 			say("authority %q: voter %q", a.Name, b.Agents[agent].Name)
 		}
 	}
-	return append(lines, b.thirdFacts()...)
+	return slices.Concat(lines, b.thirdFacts(), b.lineFacts())
 }
 
 func (b *Body) thirdFacts() (lines []string) {

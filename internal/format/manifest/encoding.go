@@ -119,6 +119,9 @@ func (b *Body) encode(signatures []Approval) (parts, keys.Hash) {
 		kind = kindThirdLayout
 		b.putThird(&content)
 	}
+	if b.HoldsLines() {
+		b.putLines(&content)
+	}
 	b.putRotations(&content)
 
 	head, contentHash, summaryHash := start(kind), keys.Sum(content), keys.Sum(b.summary(told))
@@ -227,6 +230,9 @@ func (h *header) decode(content []byte) (*Draft, error) {
 		d.Archivers = wire.List(r, MaxArchivers, wire.ID[HostID])
 		if d.history.read(r); d.thirdLayout() {
 			d.readThird(r)
+		}
+		if d.HoldsLines() {
+			d.readLines(r)
 		}
 		d.readRotations(r, len(content))
 		if uint64(len(d.history.hashes))+1 != d.Number || !d.history.equal(d.told()) || keys.Sum(d.summary(d.history)) != h.summaryHash {

@@ -25,6 +25,9 @@ func (b *Body) Graph() *graph.Graph {
 	return graph.New(len(b.Hosts), edges).Without(func(host int) bool { return b.Hosts[host].Retired })
 }
 
+// Graph is Body.Graph, built once for all the manifest's users.
+func (m *Manifest) Graph() *graph.Graph { return m.Mesh().Graph }
+
 // AgentsByHost returns how many of an authority's voters each host has.
 func (b *Body) AgentsByHost(id AuthorityID) map[int]int {
 	agents := map[int]int{}

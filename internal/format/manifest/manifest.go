@@ -82,6 +82,11 @@ type Body struct {
 	// Clearance is nil unless a host has cleared this manifest.
 	Clearance *Clearance
 
+	// Lines has the links that have a declared rate or delay.
+	Lines map[Link]Line
+	// Avoided are the hosts that the operators want routes to go around, in rising order. They keep their votes.
+	Avoided []HostID
+
 	history history
 	decoded bool      // The history is that of a file.
 	last    *Manifest // In a draft that Next made, the manifest that it follows.
@@ -97,8 +102,8 @@ type Settings struct {
 	AuditOneIn int
 }
 
-// Version is the newest format that this build speaks, and the one that it drafts in.
-const Version = 3
+// Version is the newest format that this build speaks, and that of a new network.
+const Version = 4
 
 // DefaultSettings suit most first manifests.
 var DefaultSettings = Settings{Version: Version, Witnesses: 5, AuditOneIn: 100}
@@ -207,6 +212,7 @@ type Manifest struct {
 	judges     atomic.Bool // One of its electorates has been asked for.
 	partial    bool        // It came from an excerpt, and has only names and keys.
 
+	mesh        atomic.Pointer[Mesh]
 	neighbours  [][]HostID
 	hostByKey   func() map[keys.Public]HostID
 	hostByName  func() map[string]HostID

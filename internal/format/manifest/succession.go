@@ -11,6 +11,7 @@ import (
 )
 
 // Next returns a copy of the manifest to edit into its successor. Call SetTerms when done.
+// It is in no format that the last release cannot read, unless this manifest is.
 func (m *Manifest) Next(issued time.Time, note string) *Draft {
 	draft, err := Decode(m.File())
 	if err != nil {
@@ -19,7 +20,7 @@ func (m *Manifest) Next(issued time.Time, note string) *Draft {
 	draft.Network, draft.Number, draft.Previous = m.network, m.Number+1, m.Hash
 	draft.Issued, draft.Note, draft.Signatures, draft.Clearance = issued.Truncate(time.Second), note, nil, nil
 	draft.FirstLayout, draft.last = false, m
-	draft.Settings.Version = Version
+	draft.Settings.Version = max(m.Settings.Version, frozenVersion)
 	return draft
 }
 

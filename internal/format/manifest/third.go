@@ -15,6 +15,9 @@ const frozenVersion = 3
 // thirdLayout reports whether the body is written with the frozen header.
 func (b *Body) thirdLayout() bool { return !b.FirstLayout && b.Settings.Version >= frozenVersion }
 
+// HoldsClearance reports whether the body's format has room for one.
+func (b *Body) HoldsClearance() bool { return b.thirdLayout() }
+
 // putThird appends what the content of the third layout has before its rotations.
 func (b *Body) putThird(w *wire.Writer) {
 	w.Bool(b.Trial)

@@ -24,9 +24,11 @@ type office struct {
 	*setup.Network
 }
 
+var thirdSettings = manifest.Settings{Version: 3, Witnesses: 5, AuditOneIn: 100}
+
 func newOffice() office {
 	body := sim.Layout("a-b")
-	body.Issued = sim.Epoch
+	body.Issued, body.Settings = sim.Epoch, thirdSettings
 	o := office{tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, body))}
 	o.Chain = tooltest.Must(o.extend(o.next(func(d *manifest.Draft) { d.Authorities[0].Retired = true })))
 	return o

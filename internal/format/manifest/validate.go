@@ -44,7 +44,7 @@ func (b *Body) Validate() error {
 	case len(b.Agents) > MaxAgents || len(b.Authorities) > MaxAuthorities:
 		return fmt.Errorf("%d agents and %d authorities: the limits are %d and %d", len(b.Agents), len(b.Authorities), MaxAgents, MaxAuthorities)
 	}
-	for _, check := range []func() error{b.validateHosts, b.validateLinks, b.validateAgents, b.validateAuthorities, b.validateSecondLayout, b.validateRotations, b.validateThird} {
+	for _, check := range []func() error{b.validateHosts, b.validateLinks, b.validateAgents, b.validateAuthorities, b.validateSecondLayout, b.validateRotations, b.validateThird, b.validateLines} {
 		if err := check(); err != nil {
 			return err
 		}

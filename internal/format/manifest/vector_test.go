@@ -44,7 +44,7 @@ func TestFromTheSecondFormatOnADigestCoversTheManifestsHash(t *testing.T) {
 	draft := network.Chain.Latest().Next(sim.Epoch, "")
 	draft.Sign(keys.Standard.NewSigner(network.Operator.Signing))
 	chain, hash := tooltest.Must(network.Chain.Extend(draft.Encode())), draft.Hash()
-	want := keys.Hash(sha256.Sum256([]byte("\x05qmesh" + string(hash[:]) + "\x03\x07examplehello")))
+	want := keys.Hash(sha256.Sum256([]byte("\x05qmesh" + string(hash[:]) + "\x04\x07examplehello")))
 	if chain.Latest().Digest("example", []byte("hello")) != want || chain.DigestAt(2, "example", []byte("hello")) != want {
 		t.Error("the digest is not the manual's")
 	}

@@ -110,6 +110,7 @@ func TestHighestLifeOfACursorIsThatOfItsLastMessage(t *testing.T) {
 }
 
 func TestHighestLifeIsTheLastThoughAProgramKeepsWhatItsHostHasForgotten(t *testing.T) {
+	tooltest.Slow(t)
 	exploreCursors(t, keepsThem)
 }
 

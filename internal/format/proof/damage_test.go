@@ -64,9 +64,12 @@ func offences(t *testing.T, chain *manifest.Chain, culprit, neighbour signing.Au
 	other, _ := send(builder(culprit), 0, nil)
 	forged := block.NewBundle(neighbour, 1, nil, nil)
 	forged[len(forged)-1]++
-	parcel := block.NewParcel(culprit, nil, forged)
+	listing := block.Docketed(culprit, 1, forged)
+	parcel := []block.Packet{block.NewPacket(core.Path{1, 2}, core.PortBundles, core.ClassRound, 0, block.NewParcel(block.Item{Bodies: listing.Bodies}))}
+	block.SealPackets(culprit, 1, parcel)
+	proofs = append(proofs, block.FalseDocket(listing.Docket.Raw, forged), block.FalseParcel(parcel[0].Raw, parcel[0].Seal, 0))
 	passed, _ := send(builder(culprit), 2, nil, block.NewPacket(core.Path{1, 2}, core.PortBundles, core.ClassRound, 0, forged))
-	proofs = append(proofs, passed.ForgedBundle(&passed.Runs[0].Packets[0], 0), block.ForgedParcel(parcel, len(parcel)-len(forged)))
+	proofs = append(proofs, passed.ForgedBundle(&passed.Runs[0].Packets[0], 0), waybillProof(culprit, nil, forged))
 	return append(proofs, *first.CheckRun(chain, 0), *broken, *tooltest.Must(record.Replay(chain)), block.ForkProof(&first.Header, &other.Header, other.Header.Head(), nil))
 }
 

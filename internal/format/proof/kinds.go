@@ -26,6 +26,8 @@ var kinds = map[blame.ProofKind]struct {
 	blame.ProofFalsifiedLog:       {"falsified-log", block.CheckFalsifiedLog},
 	blame.ProofForgedBundle:       {"forged-bundle", block.CheckForgedBundle},
 	blame.ProofForgedParcel:       {"forged-bundle", block.CheckForgedParcel},
+	blame.ProofFalseDocket:        {"forged-bundle", block.CheckFalseDocket},
+	blame.ProofFalseParcel:        {"forged-bundle", block.CheckFalseParcel},
 	blame.ProofEarlyVote:          {"early-vote", incarnation.CheckEarlyVote},
 }
 

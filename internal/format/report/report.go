@@ -9,13 +9,18 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
 
 // Every is the longest that a gateway goes without a report. It also sends one at each change.
 const Every = time.Minute
 
-// MostUnreleased bounds an authority's list in Report.Unreleased.
-const MostUnreleased = 256
+// EveryInAShed is the same after a report with Sheds. It is just over the pause between two steps, so it adds reports only when those stop.
+const EveryInAShed = 25 * time.Second
+
+// MostCounted bounds an authority's list in Report.Counted.
+const MostCounted = 256
 
 // kind tells a report from an agent's other messages.
 const kind = "qmesh-gateway/1"
@@ -60,13 +65,34 @@ type Report struct {
 	Refused string            `json:"refused,omitempty"`
 	// RefusedIn names the authorities whose newest step it does not obey.
 	RefusedIn []string `json:"refusedIn,omitempty"`
-	// Unreleased holds each authority's feeders that the gateway counts against a limit until a step has released them.
+	// Signs is set by every gateway after version 6. Only those send Words, Counted and Untripped, and read a step with words.
+	Signs bool `json:"signs,omitempty"`
+	// Sheds is set while a step may have one of its breakers off.
+	Sheds bool `json:"sheds,omitempty"`
+	// Words holds its word in each authority on its own feeders that no step has off.
+	Words map[string]*step.Word `json:"words,omitempty"`
+	// Counted holds each authority's feeders that it counts against a limit, though the newest step does not name them.
+	Counted map[string][]int `json:"counted,omitempty"`
+	// Unreleased holds those that a gateway of version 6 counts, until a step has released them.
 	Unreleased map[string][]int `json:"unreleased,omitempty"`
+	// Boards holds what it knows of the directives of each authority that it obeys, and that has dispatchers.
+	Boards map[string]Board `json:"boards,omitempty"`
 	// Orders holds the slot of each authority's newest order by hand that the gateway has on its disk, other than steps.
 	Orders   map[string]uint64 `json:"orders,omitempty"`
 	Breakers []Breaker         `json:"breakers"`
 	// Unset holds the levels that have yet to stand as one of those orders asks.
 	Unset []Level `json:"unset,omitempty"`
+}
+
+// Board is what a gateway knows of an authority's directives.
+type Board struct {
+	step.Standing
+	// Stored is the slot of the newest one, once that is on its disk.
+	Stored uint64 `json:"stored,omitempty"`
+	// Unsure is set while it may lack some, and so closes nothing.
+	Unsure bool `json:"unsure,omitempty"`
+	// Closed holds its word on each of its own breakers that was opened by name, and is closed again.
+	Closed []*step.Word `json:"closed,omitempty"`
 }
 
 // Level is a level's part in an order by hand.
@@ -92,12 +118,14 @@ type Breaker struct {
 	Standby   bool `json:"standby,omitempty"`
 	// OtherShed is set while an operator's or an automatic shed would keep it open though a step released it.
 	OtherShed bool `json:"otherShed,omitempty"`
+	// Untripped is set if the gateway knows that no step's trip has left since the breaker last read closed.
+	Untripped bool `json:"untripped,omitempty"`
 	// Alarm is empty, or its worst: missed, mismatched, held_back or unconfirmed.
 	Alarm string `json:"alarm,omitempty"`
 	Why   string `json:"why,omitempty"`
 	// Order is the newest that asks something of it, or nil.
 	Order *Order `json:"order,omitempty"`
-	// ByHand holds its part in each of the report's Orders that is not that newest one. Such a part ends at Stage.
+	// ByHand holds its part in each other one that is among the report's Orders, or is a directive in force. Such a part ends at Stage.
 	ByHand []Order `json:"byHand,omitempty"`
 }
 

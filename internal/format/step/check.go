@@ -1,8 +1,10 @@
 package step
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,7 +20,7 @@ var ErrSag = errors.New("the step would close feeders during a sag")
 // TripsLeft returns how many kW may still be tripped at a time. Every dispatcher's trips count.
 func (t *Table) TripsLeft(r Rights, l *Ledger, now time.Time) uint64 {
 	left := turnover * r.LimitKW
-	for _, m := range l.steps {
+	for _, m := range slices.Concat(l.steps, l.opens) {
 		if m.Opened.Before(now) && now.Sub(m.Opened) < r.Rotation {
 			left -= min(left, t.UsualKW(m.Open))
 		}
@@ -26,15 +28,35 @@ func (t *Table) TripsLeft(r Rights, l *Ledger, now time.Time) uint64 {
 	return left
 }
 
+func (t *Table) hostOf(g *manifest.Grant) string {
+	return t.body.Hosts[t.body.Agents[g.Agent].Host].Name
+}
+
+// speaker returns the grant of a round's proposer, if its own host has opened the round.
+func (t *Table) speaker(r *Round) (*manifest.Grant, error) {
+	g, err := t.Grant(r.Proposer)
+	if err != nil {
+		return nil, err
+	}
+	if host := t.hostOf(g); host != r.Opener {
+		return nil, fmt.Errorf("host %q speaks for %q, which is on %q", r.Opener, r.Proposer, host)
+	}
+	return g, nil
+}
+
+func (r *Round) checkValidity() error {
+	if asked := r.Expires.Sub(r.Deadline); asked != ValidFor {
+		return fmt.Errorf("a step is valid for %v, and not for %v", ValidFor, asked)
+	}
+	return nil
+}
+
 // Check returns nil if the table allows a step. A gateway asks before it obeys one, since other voters may not have.
 // The answer is the same whether or not the ledger has the step itself, or later ones.
 func (t *Table) Check(m *Motion, l *Ledger) error {
-	g, err := t.Grant(m.Proposer)
+	g, err := t.speaker(&m.Round)
 	if err != nil {
 		return err
-	}
-	if host := t.body.Hosts[t.body.Agents[g.Agent].Host].Name; host != m.Opener {
-		return fmt.Errorf("host %q speaks for %q, which is on %q", m.Opener, m.Proposer, host)
 	}
 	// Any dispatcher may go on with an order, within its own rights.
 	if err := Covers(g, &m.Order); err != nil && m.Since == 0 {
@@ -65,11 +87,8 @@ func (t *Table) Check(m *Motion, l *Ledger) error {
 
 // Vote returns nil if a voter chooses Switch, and otherwise why it chooses Hold. Sag says that it would not close a breaker of its own now.
 func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
-	if err := t.Check(m, l); err != nil {
+	if err := cmp.Or(t.Check(m, l), m.checkValidity()); err != nil {
 		return err
-	}
-	if asked := m.Expires.Sub(m.Deadline); asked != ValidFor {
-		return fmt.Errorf("a step is valid for %v, and not for %v", ValidFor, asked)
 	}
 	last := l.Newest()
 	if last.Slot > m.After && m.Opened.Sub(last.Opened) < Lapse { // A host on a new disk may not find an older one.
@@ -84,7 +103,7 @@ func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
 		return errors.New("its order has lapsed")
 	}
 	g, _ := t.Grant(m.Proposer) // Check has found it.
-	if err := t.checkClaims(m, last, g); err != nil {
+	if err := cmp.Or(t.checkClaims(m, last, g), l.Board.checkStep(m, last)); err != nil {
 		return err
 	}
 	rights := t.Rights(g, &m.Order)
@@ -97,14 +116,18 @@ func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
 			return fmt.Errorf("the dispatcher may not restore feeder %q", f.Name)
 		}
 	}
-	unreleased := slices.DeleteFunc(m.leaves(last, l.Unreleased()), func(at int) bool { return !t.Charges(rights, at) })
-	if most := rights.MostOffKW(sag); len(m.Open) > 0 && t.UsualKW(union(t.listed(m.Off()), unreleased)) > most {
-		return fmt.Errorf("over %s MW may be off, with the feeders %v, which steps have dropped and not released", MW(most), unreleased)
+	if len(m.Open) == 0 {
+		return nil
+	}
+	counted := slices.AppendSeq(l.countedWith(t, m), maps.Keys(l.Board.Standing().Opened))
+	counted = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(counted))), func(at int) bool { return m.Action(at) != Release || !t.Charges(rights, at) })
+	if t.UsualKW(t.listed(m.Off()))+t.UsualKW(counted) > rights.LimitKW {
+		return fmt.Errorf("over %s MW may be off, with the feeders %v, which no gateway has called closed since their trips", MW(rights.LimitKW), counted)
 	}
 	return nil
 }
 
-// Charges reports whether an unreleased feeder counts against the limit of some rights.
+// Charges reports whether a tripped feeder counts against the limit of some rights.
 func (t *Table) Charges(r Rights, at int) bool {
 	return t.Lists(at) && t.Feeder(at).Ordered && r.MaySwitch(t.Feeder(at).Group)
 }

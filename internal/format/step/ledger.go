@@ -7,29 +7,53 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
-// Ledger holds an authority's recent saved steps. The zero value is empty. It is for one goroutine at a time.
+// Ledger holds an authority's recent saved steps, and the count of all. The zero value is empty. It is for one goroutine at a time.
 type Ledger struct {
+	Count
+	// Board holds the authority's directives, or is nil.
+	Board *Board
 	steps []*Motion
-	// past covers the steps that are too old to be kept. present covers all, or is nil until it is asked for.
-	past    account
-	present *account
+	// agreed holds the steps with trips for which this voter has voted of late.
+	agreed []*Motion
+	// opens holds the recent directives that open.
+	opens []*Motion
 }
 
 // Add takes a saved step that Switch has won, expired or not, in any order and any number of times.
-func (l *Ledger) Add(m *Motion) {
+func (l *Ledger) Add(t *Table, m *Motion) {
 	at, found := slices.BinarySearchFunc(l.steps, m, func(a, b *Motion) int { return cmp.Compare(a.Slot, b.Slot) })
 	if found {
 		return
 	}
-	l.steps, l.present = slices.Insert(l.steps, at, m), nil
+	l.steps = slices.Insert(l.steps, at, m)
+	l.hear(t, m.Words)
+	l.trip(m)
 	newest, highest := l.Newest(), l.highest()
-	isOld := func(m *Motion) bool { return newest.Opened.Sub(m.Opened) > manifest.MaxRotation }
-	for _, m := range l.steps {
-		if isOld(m) {
-			l.past.enter(m)
+	l.steps = slices.DeleteFunc(l.steps, func(m *Motion) bool { return m != highest && newest.Opened.Sub(m.Opened) > manifest.MaxRotation })
+}
+
+// Agree notes a vote for a step. Its opener could keep the tally back until it has the votes for another.
+func (l *Ledger) Agree(m *Motion) {
+	l.agreed = slices.DeleteFunc(l.agreed, func(earlier *Motion) bool { return earlier.Slot == m.Slot || !earlier.overlaps(m) })
+	if len(m.Open) > 0 {
+		l.agreed = append(l.agreed, m)
+	}
+}
+
+func (m *Motion) overlaps(other *Motion) bool {
+	return m.Opened.Before(other.Expires) && other.Opened.Before(m.Expires)
+}
+
+// countedWith returns the feeders that would count beside a step's own.
+func (l *Ledger) countedWith(t *Table, m *Motion) []int {
+	count := l.clone()
+	count.hear(t, m.Words)
+	for _, other := range l.agreed {
+		if other.Opener == m.Opener && other.Slot != m.Slot && other.overlaps(m) {
+			count.trip(other)
 		}
 	}
-	l.steps = slices.DeleteFunc(l.steps, func(m *Motion) bool { return m != highest && isOld(m) })
+	return slices.DeleteFunc(count.Feeders(), func(at int) bool { return m.Action(at) != Release })
 }
 
 // Newest returns the last step. With none it returns an empty one, in slot 0.
@@ -53,44 +77,6 @@ func (l *Ledger) highest() *Motion {
 // DropFrom forgets the steps from a slot on, which were saved while all clocks ran ahead.
 func (l *Ledger) DropFrom(slot uint64) {
 	l.steps = slices.DeleteFunc(l.steps, func(m *Motion) bool { return m.Slot >= slot })
-	if l.present = nil; l.past.last.Slot >= slot {
-		l.past.last = Motion{}
-	}
-}
-
-// Unreleased returns, in rising order, the feeders that a step has dropped without being free to close them, and that none has released since.
-// No voter can tell whether they are off. The caller must not change the list.
-func (l *Ledger) Unreleased() []int {
-	if l.present == nil {
-		l.present = new(l.past)
-		for _, m := range l.steps {
-			l.present.enter(m)
-		}
-	}
-	return l.present.unreleased
-}
-
-// account is what the steps up to one have left unreleased.
-type account struct {
-	last       Motion
-	unreleased []int
-}
-
-func (a *account) enter(m *Motion) {
-	if m.Outranks(&a.last) {
-		a.last, a.unreleased = *m, m.leaves(&a.last, a.unreleased)
-	}
-}
-
-// leaves returns what is unreleased once a step has followed another.
-func (m *Motion) leaves(last *Motion, unreleased []int) []int {
-	drops := func(at int) bool { return last.Action(at) != Release && m.Action(at) == Release }
-	if !m.Withdraws && Knew(m.After, m.Opened, last.Slot, last.Expires) {
-		return slices.DeleteFunc(slices.Clone(unreleased), drops)
-	}
-	return union(unreleased, slices.DeleteFunc(last.Off(), func(at int) bool { return !drops(at) }))
-}
-
-func union(a, b []int) []int {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	l.opens = slices.DeleteFunc(l.opens, func(m *Motion) bool { return m.Slot >= slot })
+	l.dropFrom(slot)
 }

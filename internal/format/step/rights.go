@@ -45,15 +45,6 @@ func (r Rights) MaySwitch(group string) bool {
 	return Among(r.leaders, group) && Among(r.givers, group)
 }
 
-// MostOffKW is the limit for what a step names, together with what is unreleased. No release passes in a sag,
-// so there is then room to make up for one group of stuck breakers.
-func (r Rights) MostOffKW(sag bool) uint64 {
-	if sag {
-		return turnover * r.LimitKW
-	}
-	return r.LimitKW
-}
-
 // Rights returns those with which a grant's dispatcher leads an order.
 func (t *Table) Rights(leader *manifest.Grant, o *Order) Rights {
 	giver, err := t.Grant(o.Asker)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -64,7 +65,9 @@ type Step struct {
 	Open  []int  `json:"open,omitempty"`
 	Keep  []int  `json:"keep,omitempty"`
 	// Ask, unless nil, is an order that waits for its approval. It switches nothing.
-	Ask   *Order `json:"ask,omitempty"`
+	Ask *Order `json:"ask,omitempty"`
+	// Words end the count of feeders that earlier steps have tripped.
+	Words []*Word `json:"words,omitempty"`
 	Notes `json:"-"`
 }
 
@@ -100,9 +103,23 @@ func (s *Step) Body() []byte { return encode(prefix, s) }
 func encode(prefix string, v any) []byte {
 	text, err := json.Marshal(v)
 	if err != nil {
-		panic(err) // These types hold only text and whole numbers.
+		panic(err) // These types hold only text, whole numbers and dates that have been read or checked.
 	}
 	return append([]byte(prefix), text...)
+}
+
+func decode(prefix string, into any, body []byte, options []string, ordered bool) error {
+	kind := strings.TrimSpace(prefix)
+	if ordered || !slices.Equal(options, Options()) {
+		return fmt.Errorf("a %s has the options %q", kind, Options())
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte(prefix)), into); err != nil {
+		return fmt.Errorf("it is no %s: %w", kind, err)
+	}
+	if again, err := json.Marshal(into); err != nil || prefix+string(again) != string(body) {
+		return fmt.Errorf("the %s has unknown keys, or is not spelled in the one way allowed", kind)
+	}
+	return nil
 }
 
 // Is reports whether a motion's body claims to be a step.
@@ -147,16 +164,13 @@ func Knew(after uint64, opened time.Time, earlierSlot uint64, earlierExpires tim
 // Read decodes a motion. A step has one spelling, so that no two readers can take it differently.
 func Read(round Round, body []byte, options []string, ordered bool) (*Motion, error) {
 	m := &Motion{Round: round, Step: Step{Notes: NotesIn(round.ID)}}
-	if ordered || !slices.Equal(options, Options()) {
-		return nil, fmt.Errorf("a step has the options %q", Options())
-	}
-	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte(prefix)), &m.Step); err != nil {
-		return nil, fmt.Errorf("it is no step: %w", err)
+	if err := decode(prefix, &m.Step, body, options, ordered); err != nil {
+		return nil, err
 	}
 	off := m.Off()
 	switch {
-	case !bytes.Equal(m.Body(), body):
-		return nil, errors.New("the step has unknown keys, or is not spelled in the one way allowed")
+	case slices.Contains(m.Words, nil):
+		return nil, errors.New("the step has an empty word")
 	case len(off) > 0 && off[0] < 0, !slices.IsSorted(m.Open), !slices.IsSorted(m.Keep), len(slices.Compact(off)) < len(off):
 		return nil, errors.New("a step names each feeder once, in rising order from 0")
 	}

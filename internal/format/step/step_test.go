@@ -80,15 +80,15 @@ func TestNoProposerShedsWhatTheTableForbids(t *testing.T) {
 
 func TestStepsThatEachKeepToTheLimitCannotTripWithoutEnd(t *testing.T) {
 	var saved step.Ledger
-	for _, m := range []*step.Motion{motion(10, 0, 0, 1, 2), motion(11, 10, 3, 4, 5)} {
+	for _, m := range []*step.Motion{motion(10, 0, 0, 1, 2), motion(11, 10, 0, 1, 2)} {
 		voted := table().Vote(m, &saved, false)
-		saved.Add(m)
-		saved.Add(m)
+		saved.Add(table(), m)
+		saved.Add(table(), m)
 		if err := errors.Join(voted, table().Check(m, &saved)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	saved.Add(motion(12, 11))
+	saved.Add(table(), motion(12, 11))
 	wantRefusal(t, table().Check(motion(309, 12, 0), &saved), "over 60 MW would be tripped within 5m0s")
 	if err := table().Vote(motion(310, 12, 0, 1, 2), &saved, false); err != nil {
 		t.Error(err)
@@ -97,8 +97,8 @@ func TestStepsThatEachKeepToTheLimitCannotTripWithoutEnd(t *testing.T) {
 
 func TestVoterHoldsAStepThatUndoesWhatItShouldNot(t *testing.T) {
 	var saved step.Ledger
-	saved.Add(motion(10, 0, 0, 3))
-	saved.Add(motion(4, 0))
+	saved.Add(table(), motion(10, 0, 0, 3))
+	saved.Add(table(), motion(4, 0))
 	wantRefusal(t, table().Vote(motion(11, 4), &saved, false), "did not know the step in slot 10")
 
 	wantRefusal(t, table().Vote(motion(310, 10), &saved, false), "has lapsed")
@@ -157,14 +157,14 @@ func TestLargeOrderTakesTwoDispatchersOnTwoHosts(t *testing.T) {
 	wantRefusal(t, table.Vote(ask, saved, false), "asks in the name of")
 	ask.Opener, ask.Proposer = "centre", "chief"
 	asked := table.Vote(ask, saved, false)
-	saved.Add(ask)
+	saved.Add(table, ask)
 	wantRefusal(t, table.Vote(approval(11, "mill", "gateway", "gateway", 30_000), saved, false), "nobody is asking")
 	for _, who := range [][2]string{{"chief", "chief"}, {"chief", "gateway"}, {"junior", "junior"}} {
 		wantRefusal(t, table.Vote(approval(11, "centre", who[0], who[1], 20_000), saved, false), "may not approve")
 	}
 
 	approved := table.Vote(approval(11, "mill", "gateway", "gateway", 20_000), saved, false)
-	saved.Add(approval(11, "mill", "gateway", "gateway", 20_000))
+	saved.Add(table, approval(11, "mill", "gateway", "gateway", 20_000))
 	if err := errors.Join(asked, approved, table.Vote(approval(310, "centre", "chief", "gateway", 20_000), saved, false)); err != nil {
 		t.Error(err)
 	}
@@ -185,7 +185,7 @@ func TestApprovalIsNeitherLargerNorLaterThanItsAskAllows(t *testing.T) {
 		var saved step.Ledger
 		renewal, m := motion(slot-1, 0), motion(slot, slot-1, 0)
 		renewal.Order.KW, renewal.Ask, renewal.AskKW = 0, &asked, 20_000
-		saved.Add(renewal)
+		saved.Add(table, renewal)
 		m.Opener, m.Proposer, m.Order = "mill", "gateway", asked
 		m.Order.Approver, m.Order.ApprovedKW = "gateway", kw
 		return table.Vote(m, &saved, false)

@@ -2,9 +2,11 @@ package step
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
@@ -16,6 +18,7 @@ type Table struct {
 	// Feeders lists the positions of those that are not retired.
 	Feeders []int
 
+	network   keys.Hash
 	body      *manifest.Body
 	id        manifest.AuthorityID
 	byName    map[string]int
@@ -36,6 +39,13 @@ func NewTable(b *manifest.Body, authority string) *Table {
 			}
 		}
 	}
+	return t
+}
+
+// SignedTable is NewTable for a manifest in force. Only such a table can check a gateway's word.
+func SignedTable(m *manifest.Manifest, authority string) *Table {
+	t := NewTable(&m.Body, authority)
+	t.network = m.NetworkID()
 	return t
 }
 
@@ -68,6 +78,22 @@ func (t *Table) Gateways(at int) []string { return t.body.AgentNames(t.body.Feed
 
 // Of returns the feeders that a gateway switches.
 func (t *Table) Of(gateway string) []int { return slices.Clone(t.byGateway[gateway]) }
+
+// HasAgent reports whether the manifest has an agent of some name, in any authority.
+func (t *Table) HasAgent(name string) bool {
+	return slices.ContainsFunc(t.body.Agents, func(a manifest.Agent) bool { return a.Name == name && !a.Retired })
+}
+
+// Voters names the authority's. Most are gateways.
+func (t *Table) Voters() []string {
+	if int(t.id) >= len(t.body.Authorities) {
+		return nil
+	}
+	return t.body.AgentNames(t.body.Authorities[t.id].Voters)
+}
+
+// AllGateways names those that switch a feeder.
+func (t *Table) AllGateways() []string { return slices.Sorted(maps.Keys(t.byGateway)) }
 
 // Dispatchers names the agents that have a grant. Gateways report to them.
 func (t *Table) Dispatchers() (names []string) {

@@ -118,8 +118,7 @@ func (a Agreement) CouldChange(q *Question, c *Count, awaited int) bool {
 	backed[best] += awaited
 	present := a.judge(q, c.Votes, c.Abstained)
 	return slices.ContainsFunc([]Verdict{a.judge(q, backed, c.Abstained), a.judge(q, c.Votes, c.Abstained+awaited)}, func(then Verdict) bool {
-		then.AtMost = present.AtMost // Nobody acts on it.
-		return then != present
+		return !then.sameResult(present)
 	})
 }
 

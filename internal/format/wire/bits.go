@@ -20,6 +20,14 @@ func (b *Bits) Add(i int) {
 	(*b)[i/8] |= 1 << (i % 8)
 }
 
+// AddAll puts the members of another set in this one.
+func (b *Bits) AddAll(other Bits) {
+	*b = append(*b, make(Bits, max(0, len(other)-len(*b)))...)
+	for i, octet := range other {
+		(*b)[i] |= octet
+	}
+}
+
 // Remove takes i out of the set.
 func (b *Bits) Remove(i int) {
 	if !b.Has(i) {
@@ -37,6 +45,16 @@ func (b Bits) Count() (n int) {
 		n += bits.OnesCount8(octet)
 	}
 	return n
+}
+
+// Holds reports whether every member of other is in the set.
+func (b Bits) Holds(other Bits) bool {
+	for i, octet := range other {
+		if octet != 0 && (i >= len(b) || octet&^b[i] != 0) {
+			return false
+		}
+	}
+	return true
 }
 
 // Distance returns how many numbers are in just one of two sets.

@@ -28,6 +28,7 @@ const (
 	PortLives
 	PortUpgrade
 	PortAnswer
+	PortCut
 	NumPorts
 )
 

@@ -83,8 +83,6 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return Missed, t.Trouble
 	case t.Stage == Barred:
 		return HeldBack, t.Trouble
-	case t.Stage == Due && o.pulse != nil && o.Sense == Contact:
-		return o.late(t, v, unshown)
 	case t.Stage == Sent && unseen && t.Accepted:
 		return Unconfirmed, "nothing shows its position"
 	case t.Stage == Sent && t != o.command:
@@ -93,6 +91,8 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return Unconfirmed, "it is left to another gateway, and nothing shows its position"
 	case o.overtaken(t):
 		return Missed, "a newer order came before it could be sent"
+	case v.Lock(t).Unsure && (over || v.Now.Sub(t.Seen) > o.Within):
+		return HeldBack, haltUnknown
 	case o.lowers(t, r):
 		return o.closeTrouble(t, v)
 	case v.Lock(t).Unread != "":

@@ -13,7 +13,8 @@ const (
 	newerShed   = "a newer order sheds more"
 	closedSince = "a close has been sent since this order was opened, and it may have tripped again"
 	movedSince  = "it has moved since this order was opened, so protection or a crew may have opened it. It takes a new order by hand"
-	unshown     = "its contact has not shown the last pulse, so another might close it"
+	nameless    = "its host has not told this gateway its name, so another may be the closer"
+	uncounted   = "its count of operations cannot be read"
 	duringSag   = "shed load is not put back during a sag"
 	meterUnread = "this gateway's meter cannot be read, so there may be a sag"
 	oldPosition = "its position has not been reported of late"
@@ -27,7 +28,7 @@ const (
 	Unread Grid = iota
 	// Sagging means that one asks for a shed.
 	Sagging
-	// Calm means that none does. A gateway that has none relies on the voters, who pass no close in a sag.
+	// Calm means that none does. A gateway that has none must say that it relies on the voters.
 	Calm
 )
 
@@ -46,13 +47,19 @@ func (o *Output) forbids(t *Task, v View) string {
 		return why
 	}
 	switch {
+	case o.Missing.bars(t) != "":
+		return o.Missing.bars(t)
+	case v.Nameless:
+		return nameless
+	case t.Kind == Restore && o.Counted && (o.Permit.Operations == nil || v.Position.Counted.IsZero()):
+		return uncounted
 	case o.outbid(t):
 		return newerShed
 	case !o.Level && o.closed.After(v.OpenedAt(t.Order)):
 		return closedSince
 	case o.movedByOthers(t, v) && (o.Level || !o.permitted()):
 		return movedSince
-	case o.Sense == Contact && (!o.Level || !t.ByHand) && !o.upToDate(t, v), o.Toggles && !o.mayPulse(t, v):
+	case o.Sense == Contact && (!o.Level || !t.ByHand) && !o.upToDate(t, v):
 		return oldPosition
 	case t.Reserve:
 		return ""

@@ -16,6 +16,7 @@ const (
 	fromBefore = "it is from before this gateway took the output over, so it may have been carried out already"
 	noOperator = "only an operator may order this, and its proposer is none for this output. See mesh.operators, and a dispatcher's groups"
 	sentBefore = "its coil may be a pulse, and has had one for an order that is still in force. Nothing shows whether the breaker is still open"
+	oneCommand = "one command both trips and closes it, so the gateway leaves it alone"
 	heldOpen   = "an operator's shed holds it, so this order could not close it again"
 )
 
@@ -49,15 +50,19 @@ func (o *Output) bar(t *Task, v View) {
 	switch {
 	case t.Refused:
 		t.Trouble = noOperator
+	case o.Toggles:
+		t.Trouble = oneCommand
 	case lock.Unsigned != "":
 		t.Trouble = lock.Unsigned
+	case lock.Halted != "" && lock.Set == "" && lock.Unseen == "":
+		t.Trouble = lock.Halted
 	case lock.Set != "":
 		t.Trouble, t.LockedOut = "its lockout "+lock.Set+" is set, or has been since the order was opened", t.takesBack()
 	case lock.Unseen != "":
 		t.Trouble, t.LockedOut = "its lockout "+lock.Unseen+" was not read for "+BlindFor.String()+", and may have been set", t.takesBack()
 	case t.Step && t.Kind == Shed && o.Hold() != nil:
 		t.Trouble = heldOpen
-	case v.Standby:
+	case v.Standby, o.withheld(t):
 		return
 	case o.Once && o.unrecorded(t, v), old(t, v) && o.Closes(t, v):
 		t.Trouble = fromBefore
@@ -73,16 +78,16 @@ func (o *Output) bar(t *Task, v View) {
 }
 
 func (o *Output) live(t *Task, v View) bool {
-	return !t.elsewhere() && !t.Refused && (t.Stage == Due || t.Stage == Sent) && v.InForce(t.Order) && !o.overtaken(t)
+	return !o.Toggles && !t.elsewhere() && !t.Refused && (t.Stage == Due || t.Stage == Sent) && v.InForce(t.Order) && !o.overtaken(t)
 }
 
-// shedToSend leaves a step to the closer, which would have no permit to end that turn. The dispatcher's host can take another feeder.
+// shedToSend leaves a dispatcher's trip to the closer, which would have no permit to end that turn. The dispatcher's host can take another feeder.
 func (o *Output) shedToSend(v View) *Task { return o.shedInForce(v, !v.Standby) }
 
 // shedInForce returns the task that asks for most, of those that would raise the output.
 func (o *Output) shedInForce(v View, withSteps bool) (most *Task) {
 	for _, t := range o.Tasks {
-		if (withSteps || !t.Step) && o.live(t, v) && !t.Lowered && !o.lowers(t, o.position(v)) && (most == nil || t.To >= most.To) {
+		if (withSteps || !t.Dispatched()) && o.live(t, v) && !t.Lowered && !o.lowers(t, o.position(v)) && (most == nil || t.To >= most.To) {
 			most = t
 		}
 	}
@@ -112,7 +117,7 @@ func tripFor(t *Task, v View) Command {
 	switch {
 	case !t.Step:
 		return Command{Task: t, News: t.Opened, Urgent: true}
-	case t.Opened.Sub(t.Began) < time.Millisecond:
+	case t.begins():
 		return Command{Task: t, News: t.Opened, Urgent: v.Left(t.Order) > step.ValidFor-time.Second}
 	}
 	return Command{Task: t, News: t.Opened.Add(-min(t.Opened.Sub(t.Began), step.Lapse))}
@@ -125,7 +130,7 @@ func (o *Output) mayTrip(t *Task, v View) bool {
 		return false
 	case o.Level && cmp.Or(o.shedToSend(v), t).To > t.To: // Another gateway may have written that already.
 		return false
-	case o.Sense == Contact && o.shows(t, r) && !o.doubtsOpen(t, v), o.Toggles && !o.mayPulse(t, v):
+	case o.Sense == Contact && o.shows(t, r) && !o.doubtsOpen(t, v):
 		return false
 	case v.Standby:
 		return !o.Once && (r.Known || !o.Level)
@@ -208,9 +213,6 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 		o.armed.sent = v.Now
 	}
 	o.moving = &move{to: t.To, lowers: c.Closes, left: o.left, ended: v.Now}
-	if o.Toggles {
-		o.pulse = o.moving
-	}
 	if c.Closes {
 		o.closed = v.Now
 		o.spend(t, v)

@@ -41,6 +41,8 @@ type Order struct {
 	// Step is set if it is one of a dispatcher's steps, which are by hand too. All steps of one order of theirs have one Plan.
 	Step bool  `json:"step,omitempty"`
 	Plan int64 `json:"plan,omitempty"`
+	// Directive is set if it is a dispatcher's, to open or close one breaker. That is by hand too.
+	Directive bool `json:"directive,omitempty"`
 	// Opposed is set if it is a step or a close by name that more voters may have held than could be liars.
 	Opposed bool `json:"opposed,omitempty"`
 	// Began is when the first step of a step's order was opened.
@@ -157,6 +159,8 @@ type Task struct {
 	// Reserve is set if it closes a reserve feeder, which is no shed load. EndsEvent is set if its order restores, whichever way that switches.
 	Reserve   bool `json:"-"`
 	EndsEvent bool `json:"-"`
+	// Named is set if its order names this one breaker, and its gateway.
+	Named bool `json:"-"`
 
 	Stage Stage `json:"stage,omitempty"`
 	// Lowered is set if its command was one that closes, and Accepted once the device or broker has accepted one.

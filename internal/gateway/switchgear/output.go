@@ -23,8 +23,11 @@ type Equipment struct {
 	// Level is set for a set point. Rest is its level when nothing is shed, and Top the highest that any order asks for.
 	Level     bool
 	Rest, Top float64
-	// Once is set if a second trip may do harm, and Toggles if the command that trips also closes.
+	// Once is set if a second trip may do harm, and Toggles if the command that trips also closes. A stuck contact would have that one close, so it is never sent.
 	Once, Toggles bool
+	// Counted is set if a point counts a breaker's operations.
+	Counted bool
+	Missing Missing
 	// Apart is set if a breaker is closed by another output than trips it.
 	Apart bool
 	// TripOnly is set if no order closes it here, and CloseOnly if none trips it. Other equipment may.
@@ -66,6 +69,9 @@ type Lock struct {
 	Set, Unseen, Unread string
 	// Unsigned is why the operators' feeder table bars it, if it does.
 	Unsigned string
+	// Halted is why a directive does, and Unsure is set while one might.
+	Halted string
+	Unsure bool
 }
 
 // View is the world at one moment.
@@ -78,6 +84,8 @@ type View struct {
 	// Standby is set while another gateway is the output's closer. Since is when this one started, or last stood by.
 	Standby bool
 	Since   time.Time
+	// Nameless is set while the gateway does not know whether it is the closer that its file names.
+	Nameless bool
 	// Meter is that of the question which sheds the output. It has seen nothing if the gateway only obeys.
 	Meter Meter
 	// Recovered is set once the gateway's own reading has asked for a restore of the output for so long that one should have been ordered.
@@ -100,6 +108,8 @@ type Output struct {
 	PastUnread bool
 	// Recorded, unless it is zero, is a date before the start from which Tasks has every command that has left.
 	Recorded time.Time
+	// Trips outlasts a restart, as TripsToStore returns it.
+	Trips Trips
 
 	// armed is the permit that the last trip will earn, if the breaker is now seen to open. unarmed is what it was before that trip.
 	armed, unarmed *Permit
@@ -110,8 +120,6 @@ type Output struct {
 	moving *move
 	// arrival is the reading that first showed a breaker's last command.
 	arrival Reading
-	// pulse is the last command of a coil that both trips and closes, until the contact has moved.
-	pulse *move
 	// low is when it last read Rest.
 	low time.Time
 	// read is the date of a level's last reading, and written is set once this process has set it.
@@ -158,8 +166,11 @@ func (o *Output) Forget(order *Order) {
 }
 
 // Withdraw drops the task of an order, and reports true, unless it may have moved the output.
+// A close that has found the output closed has not, and must not outrank the orders that stand.
 func (o *Output) Withdraw(order *Order) bool {
-	moved := slices.ContainsFunc(o.Tasks, func(t *Task) bool { return t.Order == order && (t.Stage == Sent || t.Stage == Done) })
+	moved := slices.ContainsFunc(o.Tasks, func(t *Task) bool {
+		return t.Order == order && (t.Stage == Sent || t.Stage == Done && (t.Lowered || !t.takesBack()))
+	})
 	if !moved {
 		o.Forget(order)
 	}
@@ -227,7 +238,6 @@ func (o *Output) sameEvent(t *Task) (alike []*Task) {
 // Observe takes in a look at the equipment. It comes before Next, and at least once a second.
 func (o *Output) Observe(v View) {
 	o.followMove(v.Position)
-	o.followPulse(v)
 	r := o.position(v)
 	if r.Known && r.Level <= o.Rest {
 		if o.Sense == Contact && o.closed.After(o.low) {
@@ -237,6 +247,7 @@ func (o *Output) Observe(v View) {
 	}
 	o.followPermit(v)
 	o.noteGiven(v)
+	o.followTrips(v)
 	for _, t := range o.Tasks {
 		if t.elsewhere() || t.Void || t.Stage == Done || t == o.command {
 			continue

@@ -28,6 +28,8 @@ type Permit struct {
 	// Manual is set once a close has been held back for good, and HeldBack is the date of its order. It then takes a newer order by hand.
 	Manual   bool      `json:"manual,omitempty"`
 	HeldBack time.Time `json:"heldBack,omitzero"`
+	// Withheld is the date of the newest restore that came while the file lacked a guard.
+	Withheld time.Time `json:"withheld,omitzero"`
 	// LockedOut is about when, since the machine's boot, its lockout was last set, or 0.
 	LockedOut time.Duration `json:"lockedOut,omitempty"`
 	// LockoutRead is a recent such time at which its lockout was read, and Unread the end of the last long gap in those readings, or 0.
@@ -49,6 +51,8 @@ type Permit struct {
 	// vouched is when the count last did, and countChanged when it took its value. pinned is set once it may move no more.
 	vouched, countChanged time.Time
 	pinned                bool
+	// carried is set from CarryUncounted until the first readings.
+	carried bool
 }
 
 // arm notes a trip that leaves while the output reads Rest. An older reading of a breaker may hide a crew's opening.
@@ -84,6 +88,9 @@ func (o *Output) followPermit(v View) {
 	if o.Permit != nil && !o.keepsPermit(v) {
 		o.Permit, o.Forfeited = nil, true
 	}
+	if o.Permit != nil && !v.Standby {
+		o.noteWithheld(v)
+	}
 	if o.Permit != nil && v.Lockout != nil {
 		o.followLockout(v)
 	}
@@ -101,7 +108,7 @@ func (o *Output) keepsPermit(v View) bool {
 	p, r := o.Permit, v.Position
 	// Another process may have carried this out, and a crew may have opened the breaker since.
 	if slices.ContainsFunc(o.Tasks, func(t *Task) bool {
-		return t.takesBack() && !t.elsewhere() && !t.Refused && t.Opened.After(p.Shed) && t.Opened.Before(v.Date(v.Since)) && !v.Standby
+		return t.takesBack() && !t.elsewhere() && !t.Refused && t.Opened.After(p.Shed) && t.Opened.Before(v.Date(v.Since)) && !v.Standby && !o.withheld(t)
 	}) {
 		return false
 	}
@@ -110,6 +117,11 @@ func (o *Output) keepsPermit(v View) bool {
 	}
 	if p.earned.IsZero() && !p.inherit(v) {
 		return false
+	}
+	if p.carried {
+		if inTime := p.takeUp(v, o.Counted); p.carried {
+			return inTime
+		}
 	}
 	settled := p.settles(r, o.Within)
 	if v.Now.Before(settled) {
@@ -144,6 +156,18 @@ func (p *Permit) settles(r Reading, within time.Duration) time.Time {
 	return slices.MaxFunc([]time.Time{settled, p.rested}, time.Time.Compare)
 }
 
+// AtStop returns the permit as its keeper stores it last, with the times of sight that otherwise lag. It may be nil.
+func (p *Permit) AtStop() *Permit {
+	if p == nil {
+		return nil
+	}
+	last := *p
+	if last.LockoutRead = max(p.LockoutRead, p.lockoutWatched); p.unseen.IsZero() {
+		last.Seen = max(p.Seen, p.watched)
+	}
+	return &last
+}
+
 // inherit takes up the permit of an earlier process, and reports false if that ended too long ago.
 func (p *Permit) inherit(v View) bool {
 	p.earned, p.watched, p.unseen, p.pinned = v.Since.Add(-bounceFor), v.Up, v.Since, true
@@ -165,7 +189,7 @@ func (p *Permit) followCount(r Reading, within time.Duration) bool {
 	switch {
 	case r.Counted.IsZero():
 		return true
-	case p.pinned:
+	case p.pinned, r.Counted.Sub(p.earned) > within+usualAge: // One that is this late may hold more than the trip.
 		if !p.unseen.IsZero() && r.Known && !r.Taken.Before(p.unseen) && !r.Counted.Before(p.unseen) {
 			p.unseen, p.vouched = time.Time{}, p.unseen
 		}

@@ -28,23 +28,6 @@ func (o *Output) upToDate(t *Task, v View) bool {
 	return o.Fresh(r.Taken, v.Now) || (r.Taken.After(t.Seen) && v.Now.Sub(r.Taken) <= r.Interval && r.Interval <= BlindFor)
 }
 
-// followPulse ends the doubt about a pulse once the contact has moved. One that has not may be stuck, with the breaker open.
-func (o *Output) followPulse(v View) {
-	if !o.Toggles {
-		return
-	}
-	byAnother := func(t *Task) bool {
-		unknown := t.Kind == Shed && t.Stage == Due && !v.Standby && o.unrecorded(t, v) && t.End.After(t.Seen)
-		return unknown || (t.Stage == Sent && t != o.command)
-	}
-	if t := o.newest(byAnother); t != nil && o.left.IsZero() {
-		o.pulse = &move{to: t.To, left: v.Since}
-	}
-	if m, r := o.pulse, v.Position; m != nil && (r.Turned.After(m.left) || (r.Known && r.Level == m.to)) {
-		o.pulse = nil
-	}
-}
-
 // followMove ends the wait for the last command once a reading shows it, or is late enough to show that it failed.
 func (o *Output) followMove(r Reading) {
 	m := o.moving
@@ -92,7 +75,7 @@ func (o *Output) presumed(t *Task, r Reading) bool {
 // A latched coil may hold the value of an earlier command, though a crew has switched the breaker since.
 func (o *Output) proves(t *Task, v View) bool {
 	if o.Sense == Contact {
-		return o.current(t, v.Position) || (t.Over && o.presumed(t, v.Position))
+		return (o.current(t, v.Position) || (t.Over && o.presumed(t, v.Position))) && !o.mayBeUndone(t, v)
 	}
 	if t.closesByHand() && !v.Standby {
 		return t.raised
@@ -105,17 +88,9 @@ func (o *Output) proves(t *Task, v View) bool {
 
 // doubtsOpen reports whether a breaker is tripped though it last read open, since no newer reading comes and a trip can do no harm.
 func (o *Output) doubtsOpen(t *Task, v View) bool {
-	harmless := !o.Level && !o.Toggles && !o.Once
+	harmless := !o.Level && !o.Once
 	overdue := v.Now.Sub(t.Seen) >= min(o.Within, t.End.Sub(t.Seen)/2)
 	return harmless && !t.Accepted && (overdue || o.lowering())
-}
-
-// mayPulse reports whether the position is sure enough for a command that turns the breaker over, whichever way it stands.
-// Another gateway's pulse may be on its way: the closer's, or that of the process before this one.
-func (o *Output) mayPulse(t *Task, v View) bool {
-	r := o.position(v)
-	alone := !v.Standby && r.Taken.Sub(v.Since) >= o.Within
-	return o.Sense != Contact || (r.Known && alone && o.pulse == nil && o.current(t, r) && o.Fresh(r.Taken, v.Now))
 }
 
 // reopenSheds has the sheds in force tried again if the gateway's own close took after they were seen to be done.

@@ -14,6 +14,7 @@ const (
 //
 // A proposer that was blind, or whose clock is wrong, takes one sag for two. So its word is not enough:
 // a sag ends with a restore that the voters have saved, or where this gateway's own meter agrees.
+// A proposer knows nothing of a close by hand, so there the meter alone decides.
 func (o *Output) reserveIsSpent(t *Task, v View) string {
 	if o.lockedOut() != nil {
 		return manualOnly
@@ -25,7 +26,7 @@ func (o *Output) reserveIsSpent(t *Task, v View) string {
 		case earlier.EndsEvent && !earlier.Void:
 			return ""
 		case earlier.Kind != Close, untried:
-		case t.Follows(earlier.Order) || !v.Meter.NewEventSince(cmp.Or(earlier.sent, earlier.Seen)):
+		case !earlier.closesByHand() && t.Follows(earlier.Order) || !v.Meter.NewEventSince(cmp.Or(earlier.sent, earlier.Seen)):
 			return onceInASag
 		default:
 			return ""

@@ -1,6 +1,13 @@
 package switchgear
 
-import "github.com/quarantine-mesh/qmesh/internal/format/step"
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+)
+
+// begins reports whether a step is the first of its order, which a person has just given.
+func (t *Task) begins() bool { return t.Opened.Sub(t.Began) < time.Millisecond }
 
 // withdraws reports whether a task only takes a step's trip back.
 func (t *Task) withdraws() bool { return t.Step && t.Kind == Restore && step.NotesIn(t.ID).Withdraws }

@@ -36,10 +36,14 @@ type Wanted struct {
 	Trial     *bool
 	// Switch changes what the last manifest says of releases.
 	Switch func(*manifest.Switch) error
+	// Final says that every host, gateway and verifier runs the newest release that a manifest has named, or else this one, and will not go back.
+	Final bool
 	// Revoke names hosts whose present keys must never be used again.
 	Revoke []string
 	// Readmit names hosts that have been cleaned. No other comes back once it has been revoked or retired.
 	Readmit []string
+	// Avoid names hosts that routes are to go round from now on, and Unavoid hosts that they may cross again.
+	Avoid, Unavoid []string
 	// Force names authorities whose new term begins at ForceAt without the old electorate's consent.
 	Force   []string
 	ForceAt time.Time
@@ -68,19 +72,11 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 	if wanted.Trial != nil {
 		draft.Trial = *wanted.Trial
 	}
-	if wanted.Switch != nil {
-		if err := wanted.Switch(&draft.Switch); err != nil {
-			return nil, err
-		}
-		if err := markWayBack(chain, &draft.Switch, draft.Issued); err != nil {
-			return nil, err
-		}
+	if err := setRelease(chain, &draft.Body, wanted); err != nil {
+		return nil, err
 	}
-	draft.Settings = manifest.Settings{
-		Version:    manifest.Version,
-		Witnesses:  cmp.Or(wanted.Settings.Witnesses, draft.Settings.Witnesses),
-		AuditOneIn: cmp.Or(wanted.Settings.AuditOneIn, draft.Settings.AuditOneIn),
-	}
+	draft.Settings.Witnesses = cmp.Or(wanted.Settings.Witnesses, draft.Settings.Witnesses)
+	draft.Settings.AuditOneIn = cmp.Or(wanted.Settings.AuditOneIn, draft.Settings.AuditOneIn)
 	agents := *wanted.Inventory
 	agents.Defaults = wanted.Caps
 	if wanted.Archivers != nil {
@@ -92,6 +88,9 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 	notes, err := wanted.Sheets.Lay(&draft.Body)
 	if err != nil {
 		return nil, err
+	}
+	if len(draft.Lines) > 0 && !draft.HoldsLines() {
+		draft.Lines, notes = nil, append(notes, "the links' rates and delays are left out, since version 6 cannot read them: once all hosts, gateways and verifiers run a later one, draft with --final")
 	}
 	for i := 0; wanted.Remark != nil && i < len(notes); i++ {
 		wanted.Remark(notes[i])
@@ -112,6 +111,9 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 			return nil, err
 		}
 	}
+	if err := avoid(&draft.Body, wanted); err != nil {
+		return nil, err
+	}
 	if err := nameLeftEnds(chain, wanted.Left, &draft.Body); err != nil {
 		return nil, fmt.Errorf("--left: %w", err)
 	}
@@ -119,6 +121,32 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 		return nil, err
 	}
 	return draft, checkRotations(chain, &draft.Body, wanted)
+}
+
+// avoid also forgets the hosts that have left the mesh, or have been cleaned.
+func avoid(body *manifest.Body, wanted Wanted) error {
+	avoided := slices.DeleteFunc(slices.Clone(body.Avoided), func(host manifest.HostID) bool {
+		return !body.Active(host) || slices.Contains(wanted.Readmit, body.Hosts[host].Name)
+	})
+	for at, name := range slices.Concat(wanted.Avoid, wanted.Unavoid) {
+		host := manifest.HostID(slices.IndexFunc(body.Hosts, func(h manifest.Host) bool { return h.Name == name && !h.Retired }))
+		switch adding := at < len(wanted.Avoid); {
+		case !body.Active(host):
+			return fmt.Errorf("there is no host %q in the mesh to avoid, or to cease avoiding", name)
+		case adding:
+			avoided = append(avoided, host)
+		case !slices.Contains(body.Avoided, host) || slices.Contains(wanted.Avoid, name):
+			return fmt.Errorf("--unavoid: the last manifest does not avoid host %q, or --avoid names it too", name)
+		default:
+			avoided = slices.DeleteFunc(avoided, func(other manifest.HostID) bool { return other == host })
+		}
+	}
+	if len(avoided) > 0 && !body.HoldsLines() {
+		return errors.New("version 6 cannot read a manifest that avoids a host: once all hosts, gateways and verifiers run a later one, draft with --final")
+	}
+	slices.Sort(avoided)
+	body.Avoided = slices.Compact(avoided)
+	return nil
 }
 
 func nameLeftEnds(kept *manifest.Chain, branches []*manifest.Chain, body *manifest.Body) error {

@@ -51,8 +51,34 @@ func SetSwitch(s *manifest.Switch, fromFile, toFile string, at time.Time) error 
 	return nil
 }
 
-// MakeFinal lets the release of the last manifest's switch store its own format.
-func MakeFinal(s *manifest.Switch, now time.Time) error {
+// setRelease gives a draft its switch, and the newest format that strands no program which may still run.
+func setRelease(chain *manifest.Chain, draft *manifest.Body, wanted Wanted) error {
+	s := &draft.Switch
+	if wanted.Switch != nil {
+		first := !s.Named()
+		if err := wanted.Switch(s); err != nil {
+			return err
+		}
+		if first && draft.HoldsLines() { // The release that hosts leave has stored these manifests. Later switches inherit that.
+			s.Format = max(s.Format, min(s.From.Reads, manifest.LinesStoredFormat))
+		}
+		if err := markWayBack(chain, s, draft.Issued); err != nil {
+			return err
+		}
+	}
+	if wanted.Final && (s.Named() || draft.HoldsLines()) {
+		if err := makeFinal(s, draft.Issued); err != nil {
+			return err
+		}
+	}
+	if wanted.Final && (!s.Named() || s.Format >= manifest.LinesStoredFormat) {
+		draft.Settings.Version = manifest.LinesVersion
+	}
+	return nil
+}
+
+// makeFinal lets the release of the last manifest's switch store its own format.
+func makeFinal(s *manifest.Switch, now time.Time) error {
 	switch {
 	case !s.Named():
 		return errors.New("no manifest has named a release that could be made final")

@@ -144,7 +144,7 @@ func TestGatewaysFileJoinsTheOfficesSettingsToTheTable(t *testing.T) {
 	tooltest.Must(0, toml.Unmarshal([]byte("question = { shed.amounts = [0, 100, 10], restore = {} }\ndevice.rtu = { poll = '1s', address = 'elsewhere' }"), &shared))
 	for agent, counts := range []map[string]int{
 		{"poll = '1s'": 1, "elsewhere": 0, "at_least = 30.0": 1, "when = 'restore'": 2, "Hospital": 0, "authority = 'north'": 1},
-		{"type = 'uint16'": 1, "scale = 0.001": 1, "Mill": 0},
+		{"type = 'uint16'": 2, "scale = 0.001": 1, "Mill": 0},
 	} {
 		file := string(tooltest.Must(feeders.GatewayFile(body, "id", manifest.AgentID(agent), shared)))
 		for text, want := range counts {
@@ -174,7 +174,7 @@ func TestStandbyGetsItsOwnMasterAddressAndClosesNothing(t *testing.T) {
 	body := network()
 	tooltest.Must(lay(t, body))
 	body.Feeders[0].Gateways = []manifest.AgentID{0, 3, 1}
-	if file := string(tooltest.Must(feeders.GatewayFile(body, "id", 3))); !strings.Contains(file, "master = 2") || !strings.Contains(file, "standby = true") {
+	if file := string(tooltest.Must(feeders.GatewayFile(body, "id", 3))); !strings.Contains(file, "master = 2") || !strings.Contains(file, "closer = '"+body.Agents[0].Name+"'") {
 		t.Error(file)
 	}
 	if _, err := feeders.GatewayFile(body, "id", 1); err == nil || !strings.Contains(err.Error(), "an agent of its own") {

@@ -26,14 +26,9 @@ func Gateways(b *manifest.Body) (agents []manifest.AgentID) {
 
 // GatewayFile returns one gateway's file. The operator's own settings overrule the defaults and each other in turn, and the table overrules them.
 func GatewayFile(b *manifest.Body, network string, agent manifest.AgentID, own ...step.Keys) ([]byte, error) {
-	file := step.Keys{"mesh": step.Keys{
+	file := overlay(step.Keys{"mesh": step.Keys{
 		"api": "unix:/var/lib/qmesh/api.sock", "credential_file": "agent.credential", "viewer_credential_file": "viewer.credential", "state": "state",
-	}}
-	for _, settings := range own {
-		for _, key := range slices.Sorted(maps.Keys(settings)) {
-			merge(file, step.Keys{strings.ToLower(key): settings[key]})
-		}
-	}
+	}}, own)
 	var feeders []int
 	var authorities []string
 	roles := map[bool]string{} // A feeder for which it stands by, and one for which it does not.
@@ -56,7 +51,9 @@ func GatewayFile(b *manifest.Body, network string, agent manifest.AgentID, own .
 		return nil, fmt.Errorf("it is the first gateway of %q and a standby for %q: give the standby an agent of its own", roles[false], roles[true])
 	}
 	mesh := table(file, "mesh")
-	mesh["network"], mesh["standby"] = network, roles[true] != ""
+	if mesh["network"] = network; len(feeders) > 0 {
+		merge(mesh, step.Keys{"closer": b.Agents[b.Feeders[feeders[0]].Gateways[0]].Name})
+	}
 	addAuthorities(mesh, "other_authorities", authorities)
 	addAuthorities(mesh, "votes_only", votesIn(b, agent))
 	equipment := step.NewTable(b, "").Equipment(b.Agents[agent].Name, feeders)
@@ -149,6 +146,16 @@ func table(in step.Keys, key string) step.Keys {
 		in[key] = inner
 	}
 	return inner
+}
+
+// overlay merges some settings into a file in turn, and returns that.
+func overlay(file step.Keys, own []step.Keys) step.Keys {
+	for _, settings := range own {
+		for _, key := range slices.Sorted(maps.Keys(settings)) {
+			merge(file, step.Keys{strings.ToLower(key): settings[key]})
+		}
+	}
+	return file
 }
 
 func merge(into, from step.Keys) {

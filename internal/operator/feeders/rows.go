@@ -43,7 +43,7 @@ var idleRemarks = []string{"", "optional", "required", "yes/no", "y/n", "yes/no/
 
 func (l *layout) checkBrackets(key string, column sheet.Column) error {
 	remark := strings.ToLower(strings.ReplaceAll(column.Unit, " ", ""))
-	if strings.HasSuffix(column.Name, "kw") && remark == "mw" || strings.HasSuffix(column.Name, "mw") && remark == "kw" {
+	if unit := strings.ToLower(column.Measure()); strings.HasSuffix(column.Name, "kw") && unit == "mw" || strings.HasSuffix(column.Name, "mw") && unit == "kw" {
 		return fmt.Errorf("the heading %q has two units: keep one", column.Text)
 	}
 	if slices.Contains(l.measured, key) || slices.Contains(l.named, key) || slices.Contains(idleRemarks, remark) {
@@ -193,7 +193,7 @@ func (r *row) whole(key string) uint64 {
 }
 
 func (r *row) kilowatts(key string) uint64 {
-	q := r.quantity(key, r.columns[key].Unit)
+	q := r.quantity(key, r.columns[key].Measure())
 	for unit, scale := range map[string]float64{"mw": 1000, "kw": 1} {
 		given := strings.EqualFold(q.Unit, unit) || q.Unit == "" && strings.HasSuffix(r.columns[key].Name, unit)
 		if given && q.Number*scale <= manifest.MaxKW {
@@ -201,9 +201,19 @@ func (r *row) kilowatts(key string) uint64 {
 		}
 	}
 	if q != (sheet.Quantity{}) {
+		if !strings.EqualFold(q.Unit, "mw") && !strings.EqualFold(q.Unit, "kw") {
+			r.blameBrackets(key)
+		}
 		r.refuse(key, fmt.Errorf("needs the unit MW or kW, in the cell or the heading, and must be at most %d MW", manifest.MaxKW/1000))
 	}
 	return 0
+}
+
+// blameBrackets is for a cell whose unit is not known. If it is a bare number, the heading's brackets are the cause.
+func (r *row) blameBrackets(key string) {
+	if column := r.columns[key]; column.Measure() != "" && r.quantity(key, "").Unit == "" {
+		r.fail("the %q of the heading %q is no unit for that column, and may change what its numbers mean: leave only the unit", column.Measure(), column.Text)
+	}
 }
 
 func (r *row) time(key string) time.Duration {
@@ -213,7 +223,10 @@ func (r *row) time(key string) time.Duration {
 	if sheet.MayHaveThousandsPoint(r.text(key)) {
 		r.refuse(key, sheet.ErrThousandsPoint)
 	}
-	d, err := sheet.ReadTime(r.text(key), r.columns[key].Unit)
+	d, err := sheet.ReadTime(r.text(key), r.columns[key].Measure())
+	if _, noUnit := sheet.ReadTime("1", r.columns[key].Measure()); err != nil && noUnit != nil {
+		r.blameBrackets(key)
+	}
 	r.refuse(key, err)
 	return d
 }

@@ -80,7 +80,7 @@ func findColumns(table sheet.Table) (c columns, err error) {
 func (c *columns) readSettings(a *Authority, row sheet.Row) error {
 	for i, column := range c.settings {
 		if text := row.Cell(column); text != "" {
-			if err := settings[i].read(a, text, column.Unit); err != nil {
+			if err := settings[i].read(a, text, column.Measure()); err != nil {
 				return fmt.Errorf("%s %q %w", column.Text, text, err)
 			}
 		}

@@ -30,9 +30,11 @@ func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 		id, known := hosts[key(name)]
 		return known && body.Active(id)
 	}
-	body.Links = nil
-	for _, link := range mesh.Links {
-		body.Links = append(body.Links, manifest.Link{A: hosts[key(mesh.Names[link.A])], B: hosts[key(mesh.Names[link.B])]})
+	body.Links, body.Lines = nil, nil
+	for _, given := range mesh.Links {
+		link := manifest.Between(hosts[key(mesh.Names[given.A])], hosts[key(mesh.Names[given.B])])
+		body.Links = append(body.Links, link)
+		body.Declare(link, given.Line())
 	}
 
 	agents := map[string]manifest.AgentID{}

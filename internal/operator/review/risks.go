@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/operator/survey"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
+	"github.com/quarantine-mesh/qmesh/internal/survey"
 )
 
 // risks are in order of harm: who controls the network, what stops working, and who can sway a vote.
@@ -173,7 +173,8 @@ func (c comparison) authorityRisks() []string {
 		f.note(!was.Retired && !slices.Equal(a.Openers, was.Openers), "authorities whose rounds other hosts open", "%q (%s)", a.Name, c.now.HostNames(a.Openers))
 	}
 	for _, id := range change.NewElectorates(c.was, c.now) {
-		f.note(len(c.now.AgentsByHost(id)) == 4, "authorities with four voting hosts; choose five, so that the others need not wait for a dead one after a restart", "%q", c.now.Authorities[id].Name)
+		advice := survey.VoterToAdd(c.now, id)
+		f.note(advice != "", survey.OneVoterShort, "%q (%s)", c.now.Authorities[id].Name, advice)
 	}
 	lines := f.lines()
 	for i, rule := range slices.Sorted(maps.Keys(rules)) {

@@ -55,6 +55,7 @@ func (t Trial) Body(mesh *topology.Topology) (body manifest.Body, err error) {
 	degree := make([]int, hosts)
 	for _, link := range mesh.Links {
 		body.Links = append(body.Links, manifest.Link{A: manifest.HostID(link.A), B: manifest.HostID(link.B)})
+		body.Declare(body.Links[len(body.Links)-1], link.Line())
 		degree[link.A]++
 		degree[link.B]++
 	}

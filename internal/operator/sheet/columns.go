@@ -3,6 +3,7 @@ package sheet
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,15 +34,30 @@ func ReadHeading(cell string) Heading {
 	words := strings.FieldsFunc(strings.ReplaceAll(name, "%", " %"), func(r rune) bool {
 		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '%' && r != '/'
 	})
-	if last := len(words) - 1; last > 0 && h.Unit == "" && slices.Contains(unitWords, strings.ToLower(words[last])) {
-		h.Unit, words = words[last], slices.DeleteFunc(words[:last], func(word string) bool { return word == "in" })
+	if last := len(words) - 1; last > 0 && isUnitWord(words[last]) && !slices.ContainsFunc(bracketWords(h.Unit), isUnitWord) {
+		h.Unit, words = strings.TrimSpace(words[last]+" "+h.Unit), slices.DeleteFunc(words[:last], func(word string) bool { return word == "in" })
 	}
 	h.Name = strings.ReplaceAll(strings.ToLower(strings.Join(words, "")), "/", "")
 	return h
 }
 
-func (h Heading) isRemark() bool {
-	return slices.ContainsFunc([]string{"note", "comment", "remark", "description"}, func(word string) bool { return strings.HasPrefix(h.Name, word) })
+// remarkHeading wants a whole word first, which "Not enrolled" and "Noted" are not.
+var remarkHeading = regexp.MustCompile(`^[^\pL\pN]*((?i:(note|comment|remark|description)s?)(\PL|$)|([Nn]ote|[Cc]omment|[Rr]emark|[Dd]escription)s?\p{Lu})`)
+
+func (h Heading) isRemark() bool { return remarkHeading.MatchString(norm.NFKC.String(h.Text)) }
+
+func isUnitWord(word string) bool { return slices.Contains(unitWords, strings.ToLower(word)) }
+
+func bracketWords(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("()[],;", r) })
+}
+
+// provenance matches a word that says where a figure comes from. Any other, such as "thousands" or "x10", may change its scale.
+var provenance = regexp.MustCompile(`^(?i:winter|spring|summer|autumn|fall|peak|typical|average|avg|mean|weekday|annual|estimated?|est|approx|forecast|measured|metered|optional|required|in|at|-|20[1-9]\d([/-]\d+)?)\.?$`)
+
+// Measure returns the unit of a column of figures, without a remark such as that of "Load (MW, winter peak)".
+func (h Heading) Measure() string {
+	return strings.Join(slices.DeleteFunc(bracketWords(h.Unit), provenance.MatchString), " ")
 }
 
 // Column is a table's column, or none if At is negative.

@@ -69,7 +69,7 @@ func historyASecond(a *manifest.Authority) float64 {
 func (n *network) keptBytes() []float64 {
 	kept, all := make([]float64, len(n.Hosts)), 0.0
 	for id := range n.Authorities {
-		a, keepers := &n.Authorities[id], slices.Clone(n.voters[id])
+		a, keepers := &n.Authorities[id], slices.Clone(n.regions[id].voters)
 		for _, host := range a.Openers {
 			if !slices.Contains(keepers, int(host)) {
 				keepers = append(keepers, int(host))

@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 const (
@@ -38,50 +41,64 @@ type Authority struct {
 // budgets says how long each host, and each link by its EdgeIndex, may take over a round of every authority.
 type budgets struct{ hosts, links []time.Duration }
 
-// splitDeadlines gives each link and host the least time that an authority whose calls cross it has left.
+// splitDeadlines gives each link and host the least time that an authority whose region holds it has left.
 // One whose waits alone are too long is a problem by itself, and asks nothing more of them.
 func (r *Report) splitDeadlines(n *network, given Given) budgets {
 	const unbounded = time.Duration(math.MaxInt64)
 	b := budgets{slices.Repeat([]time.Duration{unbounded}, len(n.Hosts)), slices.Repeat([]time.Duration{unbounded}, n.graph.EdgeIndexes())}
 	hops := n.hopTimes(given)
 	for id := range n.Authorities {
-		a, scope := &n.Authorities[id], n.scopes[id]
-		opener, voter, oneWay := n.farthest(id, hops)
-		disk, sync := n.slowestDisk(id, given)
-		step := times(2*detour, oneWay) + n.bundleGap
-		paths, syncs := repliesPerRound*step+times(2*timeoutTrips, oneWay), syncsPerRound*sync
-		ending := lastSteps*step + lastSyncs*sync
-		if n.keeps(id) {
-			paths, syncs, ending = paths+step, syncs+sync, ending+step+sync
-		}
-		left := a.Deadline - paths - syncs - given.Think
+		a, ring := &n.Authorities[id], n.regions[id].ring
+		most, all := n.reaches(id, hops)
+		split := n.split(id, most, given)
 		r.Authorities = append(r.Authorities, Authority{
-			Name: a.Name, Deadline: a.Deadline.Milliseconds(), Paths: paths.Milliseconds(), Syncs: syncs.Milliseconds(),
-			Thinking: given.Think.Milliseconds(), Left: left.Milliseconds(),
+			Name: a.Name, Deadline: a.Deadline.Milliseconds(), Paths: split.paths.Milliseconds(), Syncs: split.syncs.Milliseconds(),
+			Thinking: given.Think.Milliseconds(), Left: split.left.Milliseconds(),
 		})
-		if needs := max(times(1/usable, a.Deadline-left), times(1/lastPart, ending)); needs > a.Deadline {
-			problem := fmt.Sprintf("authority %s has a deadline of %v, and needs at least %v: %s is %v from its host %s",
-				a.Name, a.Deadline, needs.Round(time.Millisecond), n.Hosts[voter].Name, oneWay.Round(time.Millisecond), n.Hosts[opener].Name)
-			if sync >= time.Millisecond {
-				problem += fmt.Sprintf(", and %s takes %v to sync its disk", n.Hosts[disk].Name, sync.Round(time.Millisecond))
-			}
-			r.Problems = append(r.Problems, problem)
+		if split.problem != "" {
+			r.Problems = append(r.Problems, fmt.Sprintf("authority %s has a deadline of %v, and %s", a.Name, a.Deadline, split.problem))
 			continue
 		}
-		for host, inside := range scope {
-			if !inside {
-				continue
-			}
-			b.hosts[host] = min(b.hosts[host], left)
+		if problem := n.split(id, all, given).problem; problem != "" {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("authority %s can wait for its farthest voters only in a calm round. With floods it %s", a.Name, problem))
+		}
+		for host := range ring.Hosts().All() {
+			b.hosts[host] = min(b.hosts[host], split.left)
 			for _, next := range n.graph.Neighbours(host) {
-				if at := n.graph.EdgeIndex(host, next); next > host && scope[next] {
-					b.links[at] = min(b.links[at], left)
+				if at := n.graph.EdgeIndex(host, next); ring.Has(manifest.HostID(next)) {
+					b.links[at] = min(b.links[at], split.left)
 				}
 			}
 		}
 	}
 	slices.SortStableFunc(r.Authorities, func(x, y Authority) int { return cmp.Compare(x.Left, y.Left) })
 	return b
+}
+
+// split is an Authority's times, for a round that waits for the voters within some reach. Its problem is empty if the deadline is long enough.
+type split struct {
+	paths, syncs, left time.Duration
+	problem            string
+}
+
+func (n *network) split(id int, within reach, given Given) split {
+	deadline := n.Authorities[id].Deadline
+	disk, sync := n.slowestDisk(id, given)
+	step := times(2*detour, within.oneWay) + core.FloodWait(n.Manifest)
+	s := split{paths: repliesPerRound*step + times(2*timeoutTrips, within.oneWay), syncs: syncsPerRound * sync}
+	ending := lastSteps*step + lastSyncs*sync
+	if n.keeps(id) {
+		s.paths, s.syncs, ending = s.paths+step, s.syncs+sync, ending+step+sync
+	}
+	s.left = deadline - s.paths - s.syncs - given.Think
+	if needs := max(times(1/usable, deadline-s.left), times(1/lastPart, ending)); needs > deadline {
+		s.problem = fmt.Sprintf("needs at least %v: %s is %v from its host %s",
+			needs.Round(time.Millisecond), n.Hosts[within.voter].Name, within.oneWay.Round(time.Millisecond), n.Hosts[within.opener].Name)
+		if sync >= time.Millisecond {
+			s.problem += fmt.Sprintf(", and %s takes %v to sync its disk", n.Hosts[disk].Name, sync.Round(time.Millisecond))
+		}
+	}
+	return s
 }
 
 // hopTimes returns how long a lone packet takes over each link and through the host at its end, by EdgeIndex.
@@ -103,20 +120,40 @@ func (n *network) hopTimes(given Given) []time.Duration {
 	return hops
 }
 
-// farthest returns the host of an authority and the voter that lie farthest apart, by the quickest path.
-func (n *network) farthest(id int, hops []time.Duration) (opener, voter int, oneWay time.Duration) {
-	for _, host := range n.Authorities[id].Openers {
-		tree := n.graph.Cheapest(int(host), func(from, to int) int { return int(hops[n.graph.EdgeIndex(from, to)].Microseconds()) })
-		far := slices.MaxFunc(n.voters[id], func(x, y int) int { return tree.Distance[x] - tree.Distance[y] })
-		if took := time.Duration(tree.Distance[far]) * time.Microsecond; took >= oneWay {
-			opener, voter, oneWay = int(host), far, took
+// reach is the quickest path from one of an authority's hosts to a voter.
+type reach struct {
+	opener, voter int
+	oneWay        time.Duration
+}
+
+// reaches returns how far the worst placed of an authority's hosts must reach for most of its voters, and for all.
+func (n *network) reaches(id int, hops []time.Duration) (most, all reach) {
+	agents := n.AgentsByHost(manifest.AuthorityID(id))
+	for _, opener := range n.Authorities[id].Openers {
+		tree := n.graph.Cheapest(int(opener), func(from, to int) int { return int(hops[n.graph.EdgeIndex(from, to)].Microseconds()) })
+		near := slices.SortedFunc(slices.Values(n.regions[id].voters), func(x, y int) int { return tree.Distance[x] - tree.Distance[y] })
+		hosts, seats := 0, 0
+		for _, voter := range near {
+			to := reach{int(opener), voter, time.Duration(tree.Distance[voter]) * time.Microsecond}
+			if to.oneWay >= most.oneWay && !n.isMost(id, hosts, seats) {
+				most = to
+			}
+			if to.oneWay >= all.oneWay {
+				all = to
+			}
+			hosts, seats = hosts+1, seats+agents[voter]
 		}
 	}
-	return opener, voter, oneWay
+	return most, all
+}
+
+// isMost reports whether so many hosts and agents are a quorum of an authority, and half of those that a quorum can spare.
+func (n *network) isMost(id, hosts, agents int) bool {
+	return 6*hosts > 5*len(n.regions[id].voters) && 6*agents > 5*len(n.Authorities[id].Voters)
 }
 
 func (n *network) slowestDisk(id int, given Given) (host int, sync time.Duration) {
-	hosts := slices.Clone(n.voters[id])
+	hosts := slices.Clone(n.regions[id].voters)
 	for _, opener := range n.Authorities[id].Openers {
 		hosts = append(hosts, int(opener))
 	}

@@ -19,22 +19,16 @@ const (
 	perVote      = 3000 * time.Microsecond
 	// PerJob is the mean of the jobs beside the loop, which sign shares and check records.
 	PerJob         = 800 * time.Microsecond
-	perReplyTaken  = 35 * time.Microsecond  // At the host that opens the round.
 	perHop         = 260 * time.Microsecond // What a call or a reply spends in a relay, with its wait for the loop.
-	perIdleLink    = time.Millisecond       // In each second, for heartbeats and audits that find no frame to ride in.
 	messagingCores = 0.02                   // What any steady flow of messages costs in ticks, beside its bytes.
 
-	// Bytes on a link.
-	replyBytes       = 67
-	bundleBytes      = 220
-	frameBytes       = 300
-	callBytes        = 400
-	callBytesPerHost = 0.5
-	messageBytes     = 60 // Beside its payload.
-
-	// Bytes a second on an idle link, with TLS and TCP. The log's part grows with the root of a host's links, and the heads' frames with the root of their number.
-	idleLinkBytes, idleLogBytes = 300, 600
-	headFrameBytes, headBytes   = 700, 60
+	// With no rounds or messages, a thin link in a dead end carries restingSpurBytes outward in a second for each main link
+	// of its hub, whose log it follows. About as many come back in all.
+	restingSpurBytes = 75
+	// steadyMessages is how many a second make a steady flow.
+	steadyMessages = 160
+	// messageBytes is what a message takes of a link beside its payload.
+	messageBytes = 60
 
 	// Bytes of history for a round, with a short motion.
 	outcomeBytes, outcomeBytesPerAgent = 450, 0.5
@@ -53,14 +47,6 @@ const (
 // What the protocol does in a round that is flooded.
 const (
 	repliesPerRound = 3
-	callsPerRound   = 5
-	jobsPerVote     = 4
-	// bundleShare is the part of a period in which voters have replies waiting for a bundle.
-	bundleShare = 0.6
-	// crossings is how often a bundle crosses a link between junctions, on average: it may come from both ends.
-	crossings = 1.2
-	// framesASecond is the most that cross a link in both directions, or that a host signs, since they wait for each other.
-	framesASecond = 160
 	// detour is how much longer than the quickest paths the honest ones are taken to be.
 	detour = 1.5
 	// timeoutTrips is the round trips that the first timeout adds, beyond those in which other work goes on.
@@ -71,8 +57,64 @@ const (
 	lastPart, lastSteps, lastSyncs = 0.35, 2, 3
 )
 
+// A host's neighbours check checksASecond of its blocks between them, and each leastChecks.
+const checksASecond, leastChecks = 6, 2
+
 // secondCoreGain is the most that a second core is counted for. The loop is about half of a busy host's time, and the cores share a cache.
 const secondCoreGain = 1.5
 
 // usable is the share of a link or a core that may be planned for, and of a deadline that may go in waiting.
 const usable = 0.8
+
+// These are fitted together to played runs, calm and flooded, so each is only near what its name says. journal/pricing-links.md has the method.
+const (
+	// Bytes on a link. A frame's include the headers of TLS, TCP and IP, and answerBytes are those that come back for it.
+	callBytes         = 380.0
+	callBytesPerVoter = 2.1
+	routedReplyBytes  = 430.0
+	floodedReplyBytes = 84.0
+	bundleBytes       = 25.0
+	docketBytes       = 71.0
+	frameBytes        = 57.0
+	parcelBytes       = 60.0
+	answerBytes       = 150.0
+	rootBytes         = 36.0
+	checkpointBytes   = 1.1
+	checkedBytes      = 190.0
+
+	// replyFrames is how many a reply causes on each link of its tree.
+	replyFrames = 1.1
+	// An outcome has the bytes of outcomeCalls, and takes outcomeFrames. An attacked step floods floodsPerStep calls and lists.
+	outcomeCalls  = 2.1
+	outcomeFrames = 1.3
+	floodsPerStep = 1.6
+	// firstJunctions is how many list or check the bundle of a host that is no junction.
+	firstJunctions = 3.3
+	// activeShare is the part of a period in which one round keeps hosts busy.
+	activeShare = 0.1
+
+	// The most that there is time for while hosts are busy, in a second or in their gap.
+	framesASecond  = 2200.0
+	parcelsASecond = 13.0
+	blocksASecond  = 450.0
+	bundlesAGap    = 0.85
+	docketsAGap    = 19.0
+
+	// A frame costs signedShare of a signature to make and to check, and a parcel sealedShare more to check.
+	signedShare = 1.3
+	sealedShare = 2.0
+	jobsPerVote = 3.1
+	// A junction sorts its larger batches of parcels in jobs.
+	sortsPerBundle = 0.064
+	sortsASecond   = 77.0
+
+	// Bytes a second on an idle link. The log's part grows with the root of a host's links, and the heads' frames with the root of their number.
+	idleLinkBytes  = 300.0
+	idleLogBytes   = 600.0
+	headFrameBytes = 700.0
+	headBytes      = 60.0
+	// Those bound an idle link's load, and idleMean of that is its mean beside rounds.
+	idleMean = 0.61
+	// idleCores is for each link: heartbeats and audits.
+	idleCores = 0.00066
+)

@@ -1,5 +1,5 @@
-// Package sizing holds the load of a network against its links and machines. The load is the most that
-// an attack can force: every authority opens a round at one instant, and every reply is flooded.
+// Package sizing holds the load of a network against its links and machines. The load is that of
+// an attack: every authority opens a round at one instant, and every reply is flooded through its region.
 // Delays and disks take their part of each deadline, and the links and cores must do that work in the rest.
 package sizing
 
@@ -51,31 +51,21 @@ type Report struct {
 	Authorities []Authority `json:"authorities"`
 	// UnknownDelays counts the links that are taken to have no delay, since none is given.
 	UnknownDelays int `json:"unknown_delays"`
-	// Problems says what cannot carry a period of floods, or the messages in a calm one. Warnings says where messages would have to give way.
+	// Problems says what cannot carry a period of floods, or the messages in a calm one.
+	// Warnings says where messages would have to give way, and which thin links and far voters an attacked round must do without.
 	Problems []string `json:"problems"`
 	Warnings []string `json:"warnings"`
-}
-
-// Link gives rates in bits a second, each way.
-type Link struct {
-	A string `json:"a"`
-	B string `json:"b"`
-	// Rate is 0 if it is unknown. Carries is the part of it that the socket's window lets hosts use.
-	Rate    int64 `json:"rate"`
-	Carries int64 `json:"carries"`
-	// Idle is what it carries with no rounds and no messages.
-	Idle int64 `json:"idle"`
-	// Needs is the least rate that carries the floods in time, beside that and a host that catches up.
-	Needs             int64 `json:"needs"`
-	NeedsWithMessages int64 `json:"needs_with_messages"`
 }
 
 // Host gives CPU in reference cores.
 type Host struct {
 	Name  string `json:"name"`
 	Links int    `json:"links"`
-	// Junction is set if it checks every flooded reply.
+	// Junction is set if it checks the dockets of flooded replies.
 	Junction bool `json:"junction"`
+	// Calm and Attacked are what it uses on average, without messages.
+	Calm     float64 `json:"calm"`
+	Attacked float64 `json:"attacked"`
 	// Has is what its work can use of its machine, or 0 if that is unknown. Needs is the least that carries the floods in time.
 	Has               float64 `json:"has"`
 	Needs             float64 `json:"needs"`
@@ -91,8 +81,8 @@ type Host struct {
 
 // demand is what the links and hosts are asked for.
 type demand struct {
-	// second is the load of an average second, and burst that of one round of every authority.
-	second, burst *load
+	// calm and second are the loads of an average second, without floods and with them. burst is that of one flooded round of every authority.
+	calm, second, burst *load
 	// idle is in bytes a second for each link, and kept for each host.
 	idle, kept []float64
 	budgets
@@ -100,15 +90,17 @@ type demand struct {
 
 // New sizes a network. Hosts need no keys.
 func New(body *manifest.Body, given Given) Report {
-	n, r := newNetwork(body), Report{Problems: []string{}, Warnings: []string{}}
+	n, r := newNetwork(body, given), Report{Problems: []string{}, Warnings: []string{}}
 	var longest time.Duration
 	for i := range body.Authorities {
 		longest = max(longest, body.Authorities[i].Deadline)
 	}
+	aSecond := func(a *manifest.Authority) float64 { return 1 / a.Period.Seconds() }
+	busy := n.busyShare()
 	d := demand{
-		second: n.load(time.Second, func(a *manifest.Authority) float64 { return 1 / a.Period.Seconds() }),
-		burst:  n.load(longest, func(*manifest.Authority) float64 { return 1 }),
-		idle:   n.idleBytes(), kept: n.keptBytes(),
+		calm: n.load(time.Second, busy, false, aSecond), second: n.load(time.Second, busy, true, aSecond),
+		burst: n.load(longest, activeShare, true, func(*manifest.Authority) float64 { return 1 }),
+		idle:  n.idleBytes(), kept: n.keptBytes(),
 		budgets: r.splitDeadlines(n, given),
 	}
 	r.sizeLinks(n, d, given)
@@ -121,54 +113,18 @@ func pace(aSecond, burst float64, within time.Duration) float64 {
 	return max(aSecond/usable, burst/within.Seconds())
 }
 
-func (r *Report) sizeLinks(n *network, d demand, given Given) {
-	catchUp := n.catchUpBytes(d.kept)
-	for _, link := range given.Links {
-		at := n.graph.EdgeIndex(link.A, link.B)
-		floods := pace(d.second.linkBytes[at], d.burst.linkBytes[at], d.links[at]) + (d.idle[at]+catchUp[at])/usable
-		// At best a host's messages spread evenly over its links, so the end with fewer links sets the load.
-		messages := given.messageBytes() / float64(min(len(n.graph.Neighbours(link.A)), len(n.graph.Neighbours(link.B)))) / usable
-		rate, delay := given.shape(link)
-		if !link.HasDelay && delay == 0 {
-			r.UnknownDelays++
-		}
-		r.Links = append(r.Links, Link{
-			A: n.Hosts[link.A].Name, B: n.Hosts[link.B].Name, Rate: rate, Carries: Carries(rate, delay),
-			Idle: int64(8 * d.idle[at]), Needs: int64(8 * floods), NeedsWithMessages: int64(min(8*(floods+messages), 1<<62)),
-		})
-	}
-	slices.SortStableFunc(r.Links, func(x, y Link) int {
-		return cmp.Or(cmp.Compare(share(y.Needs, y.Carries), share(x.Needs, x.Carries)), cmp.Compare(y.Needs, x.Needs))
-	})
-	for _, link := range r.Links {
-		what := fmt.Sprintf("link %s - %s has %s", link.A, link.B, Rate(link.Rate))
-		if link.Carries < link.Rate {
-			what += ", of which its delay lets hosts use " + Rate(link.Carries)
-		}
-		idle := int64(float64(link.Idle) / usable)
-		if share(idle, link.Carries) > 1 {
-			r.Problems = append(r.Problems, what+", and an idle mesh needs "+Rate(idle))
-		} else if share(link.Needs, link.Carries) > 1 {
-			r.Problems = append(r.Problems, what+", and floods need "+Rate(link.Needs))
-		} else if calm := link.NeedsWithMessages - link.Needs + idle; share(calm, link.Carries) > 1 {
-			r.Problems = append(r.Problems, what+", and the messages alone need "+Rate(calm))
-		} else if share(link.NeedsWithMessages, link.Carries) > 1 {
-			r.Warnings = append(r.Warnings, what+", and floods and messages together need "+Rate(link.NeedsWithMessages))
-		}
-	}
-}
-
 // sizeHosts holds a core to floods and messages together, since messages give way only once rounds have been late.
 func (r *Report) sizeHosts(n *network, d demand, given Given) {
 	messages := float64(given.Messages)
-	messageCores := min(1, messages/framesASecond)*messagingCores + 2*given.messageBytes()/1024*perKiB.Seconds()
+	messageCores := min(1, messages/steadyMessages)*messagingCores + 2*given.messageBytes()/1024*perKiB.Seconds()
 	spare := d.spareBytes(n, given)
-	disks, grows := given.Room.Lacking(n.Body), growthAYear(n.Body)
+	disks, grows := given.Room.Lacking(&n.Body), growthAYear(&n.Body)
 	for id, entry := range n.Hosts {
 		cores := pace(d.second.cpu[id].Seconds(), d.burst.cpu[id].Seconds(), d.hosts[id])
 		written := d.diskBytes(id, given)
 		host := Host{
 			Name: entry.Name, Links: len(n.graph.Neighbours(id)), Junction: n.junctions.Has(id),
+			Calm: d.calm.cpu[id].Seconds(), Attacked: d.second.cpu[id].Seconds(),
 			Needs: cores, NeedsWithMessages: cores + messageCores/usable, WritesAYear: written * secondsAYear,
 			GrowsAYear: grows[id], HistoryADay: d.kept[id] * secondsADay, CopySeconds: d.kept[id] * secondsADay / spare[id],
 		}
@@ -197,7 +153,7 @@ func (r *Report) sizeHosts(n *network, d demand, given Given) {
 // diskBytes returns what a host writes in a second. Any of its messages may be one that it sends, and so syncs.
 func (d demand) diskBytes(host int, given Given) float64 {
 	l, messages := d.second, float64(given.Messages)
-	rounds := l.votes[host]*diskPerRoundVoted + l.opens[host]*diskPerRoundOpened + batched(max(0, l.sees[host]-l.votes[host]), 1)*diskPerRoundRelayed
+	rounds := l.work[host].Votes*diskPerRoundVoted + l.opens[host]*diskPerRoundOpened + batched(max(0, l.sees[host]-l.work[host].Votes), 1)*diskPerRoundRelayed
 	return diskIdleASecond + rounds + batched(messages, messageSyncsASecond)*diskPerMessageSync + messages*(diskPerMessage+float64(given.PayloadBytes))
 }
 

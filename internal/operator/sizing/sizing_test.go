@@ -46,11 +46,11 @@ func TestWhatCannotCarryAPeriodOfFloodsIsNamed(t *testing.T) {
 	}{
 		{"a,b\nb,c\nc,a\nc,spur,14kbit,2s", map[string]*Machine{"": &server, "spur": &slow}, nil}, // No flood enters a dead end.
 		{"a,b,10kbit\nb,c\nc,a", nil, []string{"link a - b has 10 kbit/s, and an idle mesh needs 19"}},
-		{"a,b,30kbit\nb,c\nc,a", nil, []string{"link a - b has 30 kbit/s, and floods need 6"}},
+		{"a,b,30kbit\nb,c", nil, []string{"authority r0 has a deadline", "link a - b has 30 kbit/s, and floods need "}},
 		{"a,b\nb,c\nc,a", map[string]*Machine{"": &server, "b": &slow}, []string{"host b, with 2 links, has 0.00"}},
 		{"a,b\nb,c\nc,a", map[string]*Machine{"c": &flash}, []string{"authority r0 has a deadline of 2s, and needs at least 2."}},
 		{"a,b\nb,c,,300ms", nil, []string{"authority r0 has a deadline of 2s, and needs at least 5.8"}},
-		{"a,b\nb,c,,100ms", nil, []string{"authority r0 has a deadline of 2s, and needs at least 2.3"}}, // Only a close vote would be late.
+		{"a,b\nb,c,,100ms", nil, []string{"authority r0 has a deadline of 2s, and needs at least 2.4"}}, // Only a close vote would be late.
 	} {
 		mesh, err := topology.Parse("m.csv", strings.NewReader("a,b,rate,delay\n"+c.links))
 		if err != nil {
@@ -63,6 +63,29 @@ func TestWhatCannotCarryAPeriodOfFloodsIsNamed(t *testing.T) {
 	}
 }
 
+// The ring of eight has one more host, far.
+func TestThinLinksAndFarVotersThatRoundsCanDoWithoutAreWarnedOf(t *testing.T) {
+	const ring = "a,b,rate,delay\na,b\nb,c\nc,d\nd,e\ne,f\nf,g\ng,h\nh,a\n"
+	for _, c := range []struct{ links, voters, problem, warning string }{
+		{"a,far\nb,f,50kbit", "a b c d e f g h", "", "link b - f has 50 kbit/s, and as a backup would need"},
+		{"a,far\nb,f,128kbit,120ms", "a b c d e f g h", "", "link b - f has 128 kbit/s, and as a backup would need"},
+		{"a,far\nb,f,10kbit", "a b c d e f g h", "link b - f has 10 kbit/s, and an idle mesh needs", ""},
+		{"a,far,60kbit\nfar,e,60kbit", "a b c d e f g h", "", "has 60 kbit/s, and floods need"},
+		{"a,far,20kbit", "a b c d e f g far", "link a - far has 20 kbit/s, and calm rounds need", ""},
+		{"a,far,,200ms", "a b c d e f g far", "", "authority r0 can wait for its farthest voters only in a calm round"},
+		{"a,far,,200ms", "a b c d far", "authority r0 has a deadline of 2s, and needs", ""},
+	} {
+		mesh := tooltest.Must(topology.Parse("m.csv", strings.NewReader(ring+c.links)))
+		r := New(lay(t, mesh, strings.Fields(c.voters)), Given{Links: mesh.Links, Rate: 1e7, Delay: time.Millisecond})
+		says := func(lines []string, want string) bool {
+			return (want == "") == (len(lines) == 0) && strings.Contains(strings.Join(lines, "\n"), want)
+		}
+		if !says(r.Problems, c.problem) || c.problem == "" && !says(r.Warnings, c.warning) {
+			t.Errorf("%q with %s: %q, %q", c.links, c.voters, r.Problems, r.Warnings)
+		}
+	}
+}
+
 func TestAgentsThatThinkLeaveLessTimeForLinksAndCores(t *testing.T) {
 	mesh, err := topology.Parse("m.csv", strings.NewReader("a,b\na,b\nb,c\nc,a"))
 	if err != nil {
@@ -71,7 +94,8 @@ func TestAgentsThatThinkLeaveLessTimeForLinksAndCores(t *testing.T) {
 	after := func(think time.Duration) Report {
 		return New(lay(t, mesh, []string{"a", "b", "c"}), Given{Links: mesh.Links, Think: think})
 	}
-	if quick, slow := after(0), after(time.Second); slow.Links[0].Needs < 3*quick.Links[0].Needs/2 || slow.Hosts[0].Needs < 1.5*quick.Hosts[0].Needs || len(slow.Problems) > 0 {
+	forRounds := func(r Report) int64 { return r.Links[0].Needs - r.Links[0].Idle }
+	if quick, slow := after(0), after(time.Second); forRounds(slow) < 3*forRounds(quick)/2 || slow.Hosts[0].Needs < 1.5*quick.Hosts[0].Needs || len(slow.Problems) > 0 {
 		t.Errorf("at once %+v, and after a second %+v", quick, slow)
 	}
 	if r := after(1700 * time.Millisecond); len(r.Problems) != 1 {

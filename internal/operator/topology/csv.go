@@ -6,18 +6,20 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 )
 
-// The headings that people give to a link's two ends, its one-way delay and its rate.
+// The headings that people give to a link's two ends, its one-way delay, its rate and its packet loss.
 var (
 	endHeadings = withNouns([][2]string{
 		{"a", "b"}, {"from", "to"}, {"source", "target"}, {"src", "dst"}, {"source", "destination"}, {"fbus", "tbus"}, {"bus0", "bus1"},
 	})
 	delayHeadings = []string{"delay", "latency", "onewaydelay"}
 	rateHeadings  = []string{"rate", "bandwidth", "bitrate", "linkrate", "linkspeed"}
+	lossHeadings  = []string{"loss", "packetloss"}
 )
 
 // withNouns adds headings such as "Site A" and "Site B", or "From bus" and "To bus".
@@ -31,7 +33,7 @@ func withNouns(headings [][2]string) [][2]string {
 }
 
 // columns says where an edge list keeps what.
-type columns struct{ a, b, delay, rate sheet.Column }
+type columns struct{ a, b, delay, rate, loss sheet.Column }
 
 func ends(table sheet.Table) (a, b sheet.Column, found bool, err error) {
 	for _, names := range slices.Backward(endHeadings) {
@@ -58,6 +60,7 @@ func readCSV(text string, d *draft) error {
 	}
 	c.delay, errDelay = table.Column(delayHeadings...)
 	c.rate, errRate = table.Column(rateHeadings...)
+	c.loss, d.badLoss = table.Column(lossHeadings...)
 	if err := cmp.Or(errEnds, errDelay, errRate); err != nil {
 		return err
 	}
@@ -65,7 +68,7 @@ func readCSV(text string, d *draft) error {
 	if err != nil {
 		return err
 	}
-	d.notes = append(sheet.Unread(table.Others(c.a, c.b, c.delay, c.rate)), leftOut...)
+	d.notes = append(sheet.Unread(table.Others(c.a, c.b, c.delay, c.rate, c.loss)), leftOut...)
 	if err := c.addRows(table, d); err != nil {
 		return err
 	}
@@ -105,7 +108,7 @@ func readBare(text string, d *draft) error {
 		return errors.New(noHeader)
 	}
 	none := sheet.Column{At: -1}
-	c := columns{b: sheet.Column{At: 1}, delay: none, rate: none}
+	c := columns{b: sheet.Column{At: 1}, delay: none, rate: none, loss: none}
 	leftOut, err := table.LeftOut(c.a, c.b)
 	if err := cmp.Or(err, c.addRows(table, d)); err != nil {
 		return err
@@ -145,6 +148,9 @@ func (c columns) addRow(row sheet.Row, d *draft) error {
 	if err := cmp.Or(link.setDelay(row.Cell(c.delay), c.delay.Unit), link.setRate(row.Cell(c.rate), c.rate.Unit)); err != nil {
 		return err
 	}
+	if err := link.setLoss(row.Cell(c.loss), c.loss.Text); err != nil && d.badLoss == nil {
+		d.badLoss = fmt.Errorf("link %s - %s: %w", a, b, err)
+	}
 	d.addLink(a, b, link)
 	return errors.Join(d.addNode(a, ""), d.addNode(b, ""))
 }
@@ -166,6 +172,34 @@ func (l *Link) setRate(text, unit string) (err error) {
 		l.Rate, err = parseRate(text, unit)
 	}
 	return err
+}
+
+func (l *Link) setLoss(text, heading string) (err error) {
+	if text == "" {
+		return nil
+	}
+	if strings.Contains(heading, "%") && !strings.HasSuffix(text, "%") {
+		text += "%"
+	}
+	l.Loss, err = ParseLoss(text)
+	l.HasLoss = err == nil
+	return err
+}
+
+// maxLoss is more than TCP can work with.
+const maxLoss = 0.5
+
+// ParseLoss reads a share of packets such as "1%", "0,5 %" or "0.01".
+func ParseLoss(text string) (float64, error) {
+	number, percent := strings.CutSuffix(text, "%")
+	share, err := strconv.ParseFloat(strings.Replace(strings.TrimSpace(number), ",", ".", 1), 64)
+	if percent {
+		share /= 100
+	}
+	if err != nil || math.IsNaN(share) || share < 0 || share > maxLoss {
+		return 0, fmt.Errorf(`loss %.40q is not a share of packets up to %g%%, such as "1%%" or 0.01`, text, 100*maxLoss)
+	}
+	return share, nil
 }
 
 var ratePrefixes = map[string]float64{"": 1, "k": 1e3, "m": 1e6, "g": 1e9}

@@ -16,6 +16,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 )
 
@@ -38,6 +39,8 @@ type Topology struct {
 	Links []Link
 	// Notes say what in the file had no effect, or not the plain one.
 	Notes []string
+	// BadLoss is why a column headed "loss" does not hold packet loss. Only the lab minds: a grid's lines have losses of other kinds.
+	BadLoss error
 }
 
 // Link joins nodes A and B, where A < B.
@@ -48,6 +51,14 @@ type Link struct {
 	HasDelay bool
 	// Rate is in bits a second, or zero if the file gives none.
 	Rate int64
+	// Loss is the share of packets that are lost each way. It is set only if HasLoss.
+	Loss    float64
+	HasLoss bool
+}
+
+// Line returns the link's rate and delay, as a manifest declares them.
+func (l Link) Line() manifest.Line {
+	return manifest.Line{Rate: l.Rate, Delay: l.Delay, HasDelay: l.HasDelay}
 }
 
 // Graph returns the topology's graph, with the same node numbers.
@@ -115,8 +126,9 @@ type draft struct {
 	labels map[string]string
 	links  map[[2]string]Link
 	// uneven has the links that were given with more than one delay or rate.
-	uneven map[[2]string]bool
-	notes  []string
+	uneven  map[[2]string]bool
+	notes   []string
+	badLoss error
 }
 
 func newDraft() *draft {
@@ -170,6 +182,7 @@ func (d *draft) addLink(a, b string, l Link) {
 	}
 	d.links[pair(a, b)] = Link{
 		Delay: max(old.Delay, l.Delay), HasDelay: old.HasDelay || l.HasDelay, Rate: min(cmp.Or(old.Rate, l.Rate), cmp.Or(l.Rate, old.Rate)),
+		Loss: max(old.Loss, l.Loss), HasLoss: old.HasLoss || l.HasLoss,
 	}
 }
 
@@ -182,7 +195,7 @@ func (d *draft) finish() (*Topology, error) {
 		d.notes = append(d.notes, fmt.Sprintf("%d links, such as %s - %s, have more than one delay or rate: the longest delay and the lowest rate count",
 			len(d.uneven), cmp.Or(d.labels[first[0]], first[0]), cmp.Or(d.labels[first[1]], first[1])))
 	}
-	t := &Topology{Names: slices.SortedFunc(maps.Keys(d.labels), compareNames), Notes: d.notes}
+	t := &Topology{Names: slices.SortedFunc(maps.Keys(d.labels), compareNames), Notes: d.notes, BadLoss: d.badLoss}
 	for _, name := range t.Names {
 		t.Labels = append(t.Labels, d.labels[name])
 	}

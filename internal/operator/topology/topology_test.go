@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestPublicTopologiesHaveTheirPublishedShape(t *testing.T) {
+	tooltest.Slow(t)
 	for file, want := range map[string][3]int{
 		"grid30.csv": {30, 41, 4}, "grid800.csv": {800, 934, 231}, "grid8387.csv": {8387, 12995, 1296},
 		"Geant2012.graphml": {40, 61, 8}, "Renater2010.gml": {43, 56, 4},

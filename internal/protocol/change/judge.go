@@ -67,7 +67,7 @@ func (j *Judge) Publish(chain *manifest.Chain, next *manifest.Manifest, done fun
 // Clear judges a draft of the next manifest. Unless it refuses, it has added the ends of retired authorities and its clearance when it calls done.
 // The draft must have passed Check against the chain, and is the judge's until then.
 func (j *Judge) Clear(chain *manifest.Chain, draft *manifest.Draft, done func(error)) {
-	if draft.Clearance = nil; draft.Settings.Version != manifest.Version {
+	if draft.Clearance = nil; !draft.HoldsClearance() {
 		done(refuse("the draft is in format %d, which cannot hold a clearance: draft it again with this release", draft.Settings.Version))
 		return
 	}

@@ -7,9 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
@@ -102,17 +100,12 @@ func checkThreshold(was, next *manifest.Body) error {
 	return nil
 }
 
-// checkElectorates refuses a new electorate with a voter whose lost or restored disk the others could not make up for.
+// checkElectorates refuses a new electorate of one host, whose lost or restored disk nobody could make up for.
 func checkElectorates(was, next *manifest.Body) error {
 	for _, id := range NewElectorates(was, next) {
-		a := tally.Agreement{Electorate: next.Outline(id)}
-		const way = "Give it five voters with as many agents each, or draft with --trial if the network switches nothing real"
-		switch member := agreement.Unrefereed(a); {
-		case member < 0 || next.Trial:
-		case len(a.Members) == 1:
-			return refuse("authority %q would have one voting host, so nobody could tell when its disk is old. %s", a.Name, way)
-		default:
-			return refuse("host %q would have so many of the votes of %q that the others could not tell when its disk is old. %s", next.Hosts[a.Members[member].Host].Name, a.Name, way)
+		if len(next.AgentsByHost(id)) == 1 && !next.Trial {
+			return refuse("authority %q would have one voting host, so nobody could tell when its disk is old. "+
+				"Give it five voters with as many agents each, or draft with --trial if the network switches nothing real", next.Authorities[id].Name)
 		}
 	}
 	return nil

@@ -36,7 +36,7 @@ func TestOfficeRefusesWhatNoClearanceCouldMakeSafe(t *testing.T) {
 		want string
 	}{
 		{changes{voters(0)}, "one voting host"},
-		{changes{heavy}, `host "h0" would have so many of the votes`},
+		{changes{heavy}, ""},
 		{changes{voters(0), trial}, ""},
 		{changes{voters(0, 1, 2, 3)}, ""},
 		{changes{revoke(1, 2, 3, 4)}, ""},

@@ -38,6 +38,7 @@ func TestRotatingAllVotersAtOnceLosesNoSlot(t *testing.T) {
 }
 
 func TestRotationOfAllVotersWaitsForTheRunningRound(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	w.at = w.Hosts[1]
 	longer := tooltest.Must(w.sign(w.draft(w.rotate(0, 1, 2, 3, 4))))

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (w *world) timely(each ...func(*manifest.Body)) error {
@@ -45,6 +46,7 @@ func newVoters(count int, staying ...manifest.AgentID) func(*manifest.Body) {
 }
 
 func TestAuthorityMovesOnlyToRunningVotersAndOneChangeAtATime(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	w.each((*sim.Host).Crash, 7)
 	w.want("", w.timely(moveToTheOthers))
@@ -67,6 +69,7 @@ func TestAuthorityMovesOnlyToRunningVotersAndOneChangeAtATime(t *testing.T) {
 }
 
 func TestNoTermChangesWhileItsVotersAreTooFewToHandOver(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, voters(0, 1, 2, 3))
 	w.each((*sim.Host).Crash, 1, 2)
 	w.want("too few voters", w.timely(voters(0, 1, 2, 3, 4)))
@@ -75,6 +78,7 @@ func TestNoTermChangesWhileItsVotersAreTooFewToHandOver(t *testing.T) {
 }
 
 func TestNoElectorateIsTakenWhoseQuorumNeedsVotersThatCannotVote(t *testing.T) {
+	tooltest.Slow(t)
 	for _, lose := range []func(*world, *sim.Host){
 		func(_ *world, h *sim.Host) { h.Crash() },
 		func(w *world, h *sim.Host) { w.at.Do(func(n *node.Node) { n.Quarantine.Report(prooftest.Guilt(h)) }) },
@@ -89,6 +93,7 @@ func TestNoElectorateIsTakenWhoseQuorumNeedsVotersThatCannotVote(t *testing.T) {
 }
 
 func TestHostsThatAManifestAddsTakeOverNoAuthorityByIt(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	w.want("let one manifest add them", w.timely(newVoters(4, 0)))
 	w.want("let one manifest add them", w.timely(newVoters(4, 0, 1, 2, 3, 4)))
@@ -103,6 +108,7 @@ func TestHostThatIsCutOffTakesAQueueOfManifests(t *testing.T) {
 }
 
 func TestNoTermChangesWhileARebootedVoterLacksItsReferees(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, voters(0, 1, 2, 3))
 	w.each((*sim.Host).Crash, 1, 2)
 	w.Hosts[1].Boot++

@@ -68,10 +68,8 @@ type Env struct {
 	CatchUp CatchUp
 	// Outages is for the watch to set.
 	Outages Outages
-	// StrainedUntil is for rounds to set, while they are slow on busy processors. Other hosts may then have no time to spare.
-	StrainedUntil time.Duration
-	// ShortUntil is for rounds to set. See ShortOfCPU.
-	ShortUntil time.Duration
+	// LoadUntil is for the budget of rounds to set. Others ask Load.
+	LoadUntil LoadUntil
 	// RoundPackets, unless nil, counts the packets of rounds that this host has sent, and those that were for it.
 	RoundPackets func() uint64
 	// Switching, unless nil, reports whether the host is about to change its release.
@@ -108,6 +106,8 @@ type Env struct {
 	LinkUp, LinkDown Event[HostID]
 	// LinkDrained answers Links.AwaitDrain.
 	LinkDrained Event[HostID]
+	// Mishaps fires when some of this host's own traffic has come to harm.
+	Mishaps Event[Mishap]
 	// HostRestarted fires when another host's newest known incarnation changes.
 	HostRestarted Event[HostID]
 	// HostAnnounced fires for the announcement of a host that Presence has been asked about.
@@ -123,9 +123,6 @@ type Env struct {
 
 // Manifest returns the newest manifest.
 func (e *Env) Manifest() *manifest.Manifest { return e.Chain.Latest() }
-
-// ShortOfCPU reports whether this host leaves rounds out for lack of processor time, or has done so of late. Work that can wait should then wait.
-func (e *Env) ShortOfCPU() bool { return e.Now() < e.ShortUntil }
 
 // Author returns who signs for this host at present.
 func (e *Env) Author() signing.Author {
@@ -180,6 +177,8 @@ type Urgency int
 // The others run beside the loop, on a thread that is dear to start. Lengthy is for jobs that would hold up the Background ones for too long.
 const (
 	Urgent Urgency = iota
+	// Leading is for what a whole round waits for: its opener's checks and sums. It may share Urgent's worker, and then goes first.
+	Leading
 	// Relaying is as urgent, and is for others' replies, which must not wait behind this host's own.
 	Relaying
 	Routine

@@ -39,6 +39,7 @@ const (
 	PortLives       = wire.PortLives
 	PortUpgrade     = wire.PortUpgrade
 	PortAnswer      = wire.PortAnswer
+	PortCut         = wire.PortCut
 	NumPorts        = wire.NumPorts
 	ClassProof      = wire.ClassProof
 	ClassRound      = wire.ClassRound

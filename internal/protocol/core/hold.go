@@ -6,6 +6,7 @@ const (
 	// A host that carries manyVotes packets of rounds a second, and uses more than easyLoad of a core, holds messages for holdPerCore of the excess.
 	// Votes pass messages on the loop, but share its caches, the collector and the other core with them. See journal/mail-slices.md.
 	manyVotes, easyLoad, holdPerCore = 40, 0.3, 800 * time.Millisecond
+	longestHold                      = 300 * time.Millisecond
 	// A hub has several times the load of the hosts whose messages it carries. From calmLoad on, they allow it lagPerCore, up to longestLag.
 	calmLoad, lagPerCore, longestLag = 0.15, 16 * time.Second, 5 * time.Second
 	// Both are read every loadStep, and averaged over loadMemory, which spans the lull between two rounds.
@@ -39,7 +40,7 @@ func (e *Env) MailHold() time.Duration {
 	if e.load.votes < manyVotes {
 		return e.Overload()
 	}
-	return max(e.Overload(), min(time.Duration((e.load.cores-easyLoad)*float64(holdPerCore)), longestStretch))
+	return max(e.Overload(), min(time.Duration((e.load.cores-easyLoad)*float64(holdPerCore)), longestHold))
 }
 
 // MailLag returns how long the rounds of a period may keep messages at a hub, to judge by this host's own load.

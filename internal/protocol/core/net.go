@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 )
 
 // Packet is what a core receives. It may keep Payload and Path, but not change them.
@@ -24,8 +25,12 @@ type Packet struct {
 	Up Path
 	// Tree is that tree's code.
 	Tree []byte
+	// Ring is where a flood goes.
+	Ring *scope.Ring
 	// Raw is the whole packet.
 	Raw []byte
+	// Seal is nil unless the origin has signed a routed packet. The relay has checked it, under the origin's present key.
+	Seal *block.PacketSeal
 }
 
 // Inlet is a stated origin, and the neighbour by which its packet came. Relays that
@@ -53,7 +58,7 @@ type Net interface {
 	// reached through hosts in scope. An empty scope is the whole mesh. It also
 	// returns false once the host is over its rate of floods in that class.
 	Flood(scope wire.Bits, port Port, class Class, payload []byte) bool
-	// Cast is Flood for a course that may have a tree.
+	// Cast is Flood for a course that may have a ring, or a tree.
 	Cast(course block.Course, port Port, class Class, payload []byte) bool
 	// Room returns how many more bytes of bundles the link to a neighbour would take soon.
 	Room(neighbour HostID) int

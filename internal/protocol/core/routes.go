@@ -24,6 +24,8 @@ type Routes interface {
 	// Lost reports that a packet sent on path got no answer in time. Path then
 	// climbs to disjoint paths, and to a flooded search.
 	Lost(path Path)
+	// Missed reports, after Lost, that the answer was one that the far end always gives. That is for people's reports, and moves no path.
+	Missed(path Path)
 	// Refused reports that a host left its audits unanswered. Paths avoid it for a while, when they can.
 	Refused(host HostID)
 }

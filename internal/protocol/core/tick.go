@@ -13,9 +13,8 @@ const (
 	tickBurst = 4
 	// A host that uses under idleLoad of a core gets them anew for each frame of largeFrame bytes.
 	idleLoad, largeFrame = 0.02, 16 << 10
-	// longestStretch is the most that a hold adds to the gap. Longer waits save little more.
-	// One that a long route has shortened grows by stretchFactor at most, so that its round trip stays under a channel's longest timeout.
-	longestStretch, stretchFactor = 300 * time.Millisecond, 14
+	// longestStretch is the most that a hold adds to the gap. Each relay's wait counts in every round trip, and it is the senders' that saves the work.
+	longestStretch = 60 * time.Millisecond
 	// sliceCost is how much work on messages a vote may find ahead of it, in a server's time.
 	sliceCost = 150 * time.Microsecond
 )
@@ -25,8 +24,8 @@ type ticker struct {
 	alarm  *Alarm
 	wanted bool
 	spent  pace.Allowance
-	// saved is what the next gap is shortened by.
-	saved time.Duration
+	// The next gap is shortened by saved. It counts from when the last tick began, so a long one is followed by no rest.
+	saved, began time.Duration
 
 	postWanted bool
 	// steps are the watchers of the latest Post, and of its Tick if it ticks. So many of them are done.
@@ -110,7 +109,7 @@ func (e *Env) runSlice() {
 		if t.ticks {
 			t.alarm.Stop()
 			e.followLoad()
-			t.steps, t.wanted = append(t.steps, e.Tick.watchers...), false
+			t.steps, t.wanted, t.began = append(t.steps, e.Tick.watchers...), false, e.Now()
 		}
 		t.steps = append(t.steps, e.Post.watchers...)
 	}
@@ -122,8 +121,7 @@ func (e *Env) runSlice() {
 	}
 	t.slice = slice{}
 	if t.ticks && !t.underWay() {
-		gap := TickGap - t.saved
-		t.spent.Spend(e.Now(), gap+min(e.MailHold(), longestStretch, stretchFactor*gap))
+		t.spent.Spend(t.began, TickGap-t.saved+min(e.MailHold(), longestStretch))
 		t.saved = 0
 		e.Ticked.Fire()
 	}

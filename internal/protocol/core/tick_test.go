@@ -54,7 +54,7 @@ func TestOnlyAHostThatIsBusyAndCarriesVotesTicksLessOften(t *testing.T) {
 	for _, c := range []struct {
 		cores, votes float64
 		ticks        int
-	}{{0.2, 500, 22}, {0.9, 5, 22}, {0.5, 500, 5}, {1.5, 500, 3}} {
+	}{{0.2, 500, 22}, {0.9, 5, 22}, {0.35, 500, 12}, {1.5, 500, 10}} {
 		loop, ticks := &stepped{cores: c.cores}, 0
 		env := &core.Env{Loop: loop, RoundPackets: func() uint64 { return uint64(c.votes * loop.now.Seconds()) }}
 		env.Ticked.Watch(func() { ticks++ })
@@ -68,5 +68,20 @@ func TestOnlyAHostThatIsBusyAndCarriesVotesTicksLessOften(t *testing.T) {
 		if (ticks+5)/10 != c.ticks {
 			t.Errorf("%+v: %d ticks in 10 s", c, ticks)
 		}
+	}
+}
+
+func TestTickThatOutlastsItsGapIsFollowedByNoRest(t *testing.T) {
+	loop, ticks := &stepped{cores: 1}, 0
+	env := &core.Env{Loop: loop, RoundPackets: func() uint64 { return uint64(loop.now / time.Millisecond) }}
+	env.Tick.Watch(func() { loop.now += 200 * time.Millisecond })
+	env.Ticked.Watch(func() {
+		if ticks++; ticks < 100 {
+			env.WantTick()
+		}
+	})
+	env.WantTick()
+	if loop.drain(env); ticks != 100 {
+		t.Errorf("it rested after %d ticks", ticks)
 	}
 }

@@ -39,8 +39,9 @@ type voucher struct {
 }
 
 type vouching struct {
-	on    bool
-	asked uint64
+	on      bool
+	asked   uint64
+	putBack bool
 	// taken is the voucher that this start found, if that was good, and held the one that it renews.
 	taken, held voucher
 }
@@ -54,6 +55,7 @@ func (e *Env) TakeVoucher(last Incarnation) {
 	v := &e.vouching
 	found, age, sound := e.readVoucher()
 	e.OldDisk = sound && !e.NoStore && !e.holdsAllOf(found, last)
+	v.putBack = e.OldDisk && e.Disk.Get(syncTable, []byte(syncRow)) != nil
 	if sound && age <= VouchedFor && !e.OldDisk {
 		if !e.NoStore {
 			e.Continues = found.Number
@@ -91,6 +93,9 @@ func (e *Env) holdsAllOf(v voucher, last Incarnation) bool {
 func (e *Env) PromisedNothing(earlier Incarnation) bool {
 	return slices.Contains(e.vouching.taken.later, earlier.Nonce)
 }
+
+// PutBack is OldDisk, but for a disk that has only been through Unvouch.
+func (e *Env) PutBack() bool { return e.vouching.putBack }
 
 // DoubtDisk withdraws the word of this incarnation's voucher, and of the last one's.
 func (e *Env) DoubtDisk() {

@@ -21,7 +21,7 @@ const Header = 2 * len(keys.Hash{})
 const (
 	// copiesTable maps a neighbour to its copy.
 	copiesTable core.Table = "replaced-copies"
-	// stampTable has two rows: when the host last saw its record's file change, and the run of the machine in which it became sure. A doubt follows that.
+	// stampTable has three rows: when the host last saw its record's file change, the key that this held, and the run of the machine in which it became sure. A doubt follows that.
 	stampTable core.Table = "replaced-stamp"
 	// repeatEvery makes up for packets that were lost, and askEvery does while a blank store waits.
 	repeatEvery, askEvery = 30 * time.Second, time.Second
@@ -29,8 +29,8 @@ const (
 	keepBurst = 16
 	// copyWait is how long a replacement waits for a neighbour to hand it back.
 	copyWait = 3 * time.Second
-	// The first neighbour to answer may have missed a replacement. The others have othersWait to come within reach, and are then awaited
-	// while they are, which is looked at in each lookEvery. One that has said nothing after withheldAfter could as well have lied.
+	// The first neighbour to answer may have missed a replacement. A host with no sign of a restore gives the others othersWait to come within reach,
+	// and then awaits them while they are, which it looks at in each lookEvery. One that has said nothing after withheldAfter could as well have lied.
 	othersWait, lookEvery, withheldAfter = time.Second, 100 * time.Millisecond, 10 * time.Second
 )
 
@@ -41,7 +41,7 @@ const (
 	askForCopy
 )
 
-var stampKey, bootKey = []byte("key file"), []byte("boot")
+var stampKey, signerKey, bootKey = []byte("key file"), []byte("signer"), []byte("boot")
 
 // doubt says why a folder may be an image, a snapshot or one that was moved aside, in which even the stamp is as it was. The numbers are stored.
 type doubt byte
@@ -50,7 +50,7 @@ const (
 	noDoubt doubt = iota
 	// unvouched is a start with no sign either way. It waits only for the neighbours that can be heard.
 	unvouched
-	// suspected is a boot, or a disk that its voucher refutes. It also waits for a first answer.
+	// suspected is a boot, or a change of the folder that has another explanation than a restore. It also waits for a first answer.
 	suspected
 )
 
@@ -61,7 +61,8 @@ type Escrow struct {
 	// Answered fires when Sure becomes true.
 	Answered core.Signal
 
-	env   *core.Env
+	env *core.Env
+	// blank is pending for a folder that shows a restore, until every neighbour has answered.
 	blank *core.Blank
 	doubt doubt
 	// answered holds the neighbours that have said what they keep, and linked those that are connected.
@@ -94,13 +95,17 @@ func (e *Escrow) Sure() bool { return !e.blank.Pending() && e.doubt == noDoubt }
 
 // Found takes the stamp of the record's file at a start. A file that has changed while the host was off may be an old copy.
 func (e *Escrow) Found(stamp []byte) {
-	if seen := e.env.Disk.Get(stampTable, stampKey); seen != nil && !bytes.Equal(seen, stamp) {
+	last, signer := e.env.Disk.Get(stampTable, stampKey), e.env.Signer.Public()
+	changed := last != nil && !bytes.Equal(last, stamp)
+	// A store that is vouched for holds all that the neighbours do.
+	if e.env.PutBack() || changed && e.env.Continues == 0 && !e.hasNewKey(signer) {
 		e.blank.Doubt()
 	}
+	e.note(signerKey, signer[:])
 	e.Saw(stamp)
 	seen := e.env.Disk.Get(stampTable, bootKey)
 	switch earlier, sameRun := bytes.CutPrefix(seen, e.boot()); {
-	case e.env.OldDisk || seen != nil && !sameRun || bytes.Equal(earlier, []byte{byte(suspected)}):
+	case changed || e.env.OldDisk || seen != nil && !sameRun || bytes.Equal(earlier, []byte{byte(suspected)}):
 		e.setDoubt(suspected)
 	case len(earlier) > 0 || !e.env.FirstStart && e.env.Memory != nil && e.env.Continues == 0:
 		if e.setDoubt(unvouched); !e.blank.Pending() {
@@ -109,6 +114,14 @@ func (e *Escrow) Found(stamp []byte) {
 	default:
 		e.setDoubt(noDoubt)
 	}
+}
+
+// hasNewKey reports whether a rotation explains a change of the record's file, which is the key's.
+func (e *Escrow) hasNewKey(signer keys.Public) bool {
+	if last := e.env.Disk.Get(stampTable, signerKey); last != nil {
+		return !bytes.Equal(last, signer[:])
+	}
+	return len(e.env.OldSigners) > 0
 }
 
 func (e *Escrow) setDoubt(d doubt) {
@@ -165,6 +178,14 @@ func (e *Escrow) awaited() []core.HostID {
 	return slices.DeleteFunc(slices.Clone(e.env.Manifest().Neighbours(e.env.Self)), func(host core.HostID) bool {
 		return e.answered[host] || e.env.Standing.Quarantined(host)
 	})
+}
+
+// Missing returns the neighbours that a restored host still waits for, however long they take. A host that cannot open its store has no sign of a restore.
+func (e *Escrow) Missing() []core.HostID {
+	if !e.blank.Pending() || e.env.NoStore {
+		return nil
+	}
+	return e.awaited()
 }
 
 func (e *Escrow) allHaveAnswered() bool { return len(e.awaited()) == 0 }
@@ -286,8 +307,9 @@ func (e *Escrow) takeBack(from core.HostID, copied []byte) {
 	if e.answered[from] = true; e.allHaveAnswered() {
 		e.BecomeSure()
 	} else if first && !e.Sure() {
-		e.askThroughOthers()
-		e.awaitOthers(othersWait)
+		if e.askThroughOthers(); len(e.Missing()) == 0 {
+			e.awaitOthers(othersWait)
+		}
 	}
 	if bytes.Equal(copied, e.own) {
 		for _, done := range e.waiters {

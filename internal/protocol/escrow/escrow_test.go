@@ -165,6 +165,16 @@ func TestHostThatRestartsWhileCutOffServesItsAgents(t *testing.T) {
 		mesh.Run(5 * time.Second)
 		a.Crash()
 	}
+	mesh.Run(2 * core.VouchedFor)
+	a.Start()
+	a.Do(func(n *node.Node) {
+		n.Watch.Start()
+		n.Escrow.Found([]byte("stamp"))
+		n.Escrow.Share(replaced)
+	})
+	if !mesh.RunUntil(5*time.Second, a.Node.Escrow.Sure) {
+		t.Error("after a long stop, it refuses its agents")
+	}
 }
 
 func TestMachineThatBootsWhileCutOffServesItsAgents(t *testing.T) {
@@ -174,8 +184,10 @@ func TestMachineThatBootsWhileCutOffServesItsAgents(t *testing.T) {
 	}
 }
 
-// restoreBeside restores a after a replacement that b has missed and c knows of. It returns how long a then waits, and whether it has learned of it by then.
-func restoreBeside(t *testing.T, trouble func(mesh *sim.Mesh, a, b, c *sim.Host)) (waited time.Duration, learned bool) {
+// restore puts back a's folder after a replacement that b has missed and c knows of. Its fields are what shows that.
+type restore struct{ lostData, changedFile, keptVoucher bool }
+
+func (r restore) play(trouble func(mesh *sim.Mesh, a, b, c *sim.Host), learned *bool) *sim.Mesh {
 	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c b-c"), Build: func(env *core.Env) *node.Node {
 		n := node.New(env)
 		env.Started.Watch(n.Watch.Start)
@@ -197,17 +209,31 @@ func restoreBeside(t *testing.T, trouble func(mesh *sim.Mesh, a, b, c *sim.Host)
 	mesh.Run(5 * time.Second)
 	a.Crash()
 	b.Start()
-	memory.Write(nil) // As in a new container: nothing shows the restore.
+	if !r.keptVoucher {
+		memory.Write(nil) // As in a new container.
+	}
 	trouble(mesh, a, b, c)
 	mesh.Run(10 * time.Second)
-	a.Disk = image
+	if a.Disk = image; r.lostData {
+		a.Disk = sim.NewDisk()
+	}
+	stamp := "stamp"
+	if r.changedFile {
+		stamp = "restored"
+	}
 	a.Start()
 	a.Do(func(n *node.Node) {
-		n.Escrow.Found([]byte("stamp"))
-		n.Escrow.Returned.Watch(func(copied []byte) { learned = bytes.Equal(copied, replaced) })
+		n.Escrow.Found([]byte(stamp))
+		n.Escrow.Returned.Watch(func(copied []byte) { *learned = bytes.Equal(copied, replaced) })
 		n.Escrow.Share(nothing)
 	})
-	began := mesh.Now()
+	return mesh
+}
+
+// restoreBeside plays a restore that nothing shows. It returns how long a then waits, and whether it has learned of the replacement by then.
+func restoreBeside(t *testing.T, trouble func(mesh *sim.Mesh, a, b, c *sim.Host)) (waited time.Duration, learned bool) {
+	mesh := restore{}.play(trouble, &learned)
+	a, began := mesh.Host("a"), mesh.Now()
 	if !mesh.RunUntil(11*time.Second, a.Node.Escrow.Sure) {
 		t.Fatal("one neighbour keeps it from serving its agents")
 	}
@@ -244,5 +270,23 @@ func TestRestoredHostRevivesNoCredentialWhileAllWhoKnowAreDown(t *testing.T) {
 	tooltest.ExpectFailure(t, "KS4", "works again")
 	if _, learned := restoreBeside(t, func(_ *sim.Mesh, _, _, c *sim.Host) { c.Crash() }); !learned {
 		t.Error("the replaced credential works again")
+	}
+}
+
+func TestHostThatKnowsOfItsRestoreAwaitsEveryNeighbour(t *testing.T) {
+	for name, r := range map[string]restore{
+		"its data is lost":         {lostData: true},
+		"its key file has changed": {changedFile: true},
+		"its voucher is ahead":     {keptVoucher: true},
+	} {
+		var learned bool
+		mesh := r.play(func(_ *sim.Mesh, _, _, c *sim.Host) { c.Crash() }, &learned)
+		sure := mesh.Host("a").Node.Escrow.Sure
+		if mesh.RunUntil(time.Minute, sure) {
+			t.Errorf("%s: the replaced credential works again", name)
+		}
+		if mesh.Host("c").Start(); !mesh.RunUntil(5*time.Second, sure) || !learned {
+			t.Errorf("%s: with all neighbours back, it is sure: %v, and has learned: %v", name, sure(), learned)
+		}
 	}
 }

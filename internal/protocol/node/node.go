@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 )
@@ -28,6 +29,7 @@ type Node struct {
 	Routes     *route.Router
 	Gather     *gather.Gatherer
 	Rounds     *round.Service
+	Proposals  *intake.Intake
 	Feed       *follow.Feed
 	Mailbox    *mailbox.Mailbox
 	Witness    *witness.Witness
@@ -53,6 +55,7 @@ func New(env *core.Env) *Node {
 	n.Routes = route.New(env)
 	n.Gather = gather.New(env)
 	n.Rounds = round.New(env, n.Gather)
+	n.Proposals = intake.New(env, n.Rounds)
 	n.Feed = follow.New(env, n.Rounds, n.Quarantine, n.Presence)
 	n.Mailbox = mailbox.New(env)
 	n.Witness = witness.New(env, n.Relay)

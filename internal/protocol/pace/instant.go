@@ -15,6 +15,9 @@ func SinceInstants(wall time.Time) time.Duration {
 	return time.Duration(wall.UnixNano()) - instantPhase
 }
 
+// RestPeriod takes the place of QuietPeriod on a thin spur with no traffic, which may be paid for by the byte.
+const RestPeriod = 16 * QuietPeriod
+
 // UntilInstant returns the wait for the next shared instant that is a multiple of period.
 func UntilInstant(wall time.Time, period time.Duration) time.Duration {
 	return period - SinceInstants(wall)%period

@@ -9,9 +9,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestFateOfTheSlotOfASwitchIsSoonKnown(t *testing.T) { wantFateOfTheLastSlot(t, 0) }
+func TestFateOfTheSlotOfASwitchIsSoonKnown(t *testing.T) {
+	tooltest.Slow(t)
+	wantFateOfTheLastSlot(t, 0)
+}
 
 func TestFateOfTheSlotOfASwitchIsSoonKnownWithThreeOfTenOutWithVouchers(t *testing.T) {
+	tooltest.Slow(t)
 	wantFateOfTheLastSlot(t, 1, "h", "i", "j")
 }
 

@@ -185,6 +185,7 @@ func TestLiarSetsOffNoSwitchEarlyButForTheHostsBehindIt(t *testing.T) {
 }
 
 func TestSlowRegionWithTwoBordersFollowsTheMesh(t *testing.T) {
+	tooltest.Slow(t)
 	for _, oneProtocol := range []bool{false, true} {
 		w := newWorld(t, square+" a-e b-e c-f d-f a-g b-g a-x x-y y-z z-c")
 		for _, h := range w.Hosts {

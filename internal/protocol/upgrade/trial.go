@@ -54,6 +54,7 @@ func (p *Pilot) beginTrial() {
 			p.trial.saved++
 		case (mark.State == round.Failed || mark.State == round.Overdue) && p.symptomOf(mark.Authority) == healthy:
 			p.trial.unsaved++
+			p.watch.Look() // A round that is saved in any region clears the release.
 		}
 	})
 }

@@ -83,6 +83,7 @@ const (
 	OldTermVotesOn
 	NoQuorum
 	NoSpare
+	NothingHeard // From its hosts, though they seem to be within reach.
 )
 
 // judge is a Judgement in the making.
@@ -111,6 +112,7 @@ func (w *Watch) Judge(id manifest.AuthorityID) Judgement {
 	}
 	j.voters()
 	j.margin()
+	j.ownSight()
 	return j.Judgement
 }
 
@@ -270,13 +272,23 @@ func (j *judge) margin() {
 		j.note(Concern, NoSpare, 0)
 	case j.Spare < 0:
 		j.note(Stop, NoQuorum, 0)
+	case slices.ContainsFunc(j.Findings, func(f Finding) bool { return f.Kind == TooFewAgents }): // It is past having none to spare.
 	case j.Spare == 0:
 		j.note(Concern, NoSpare, 0)
 	case used && last.State != round.Saved && (j.own.Overdue > 0 || !j.Followed()):
 		j.Spare, j.SpareUnknown = 0, true
+		j.doubtUnsaved(last)
 	}
 	if j.Spare >= 0 && j.countsOnUnwitnessed() {
 		j.Spare, j.SpareUnknown = 0, true
+	}
+}
+
+// doubtUnsaved lets a last round that was not saved cast doubt on the voting, if nothing else explains it.
+func (j *judge) doubtUnsaved(last Mark) {
+	at := slices.IndexFunc(j.Findings, func(f Finding) bool { return f.Kind == RoundsOverdue || f.Kind == SaidUnsaved })
+	if at >= 0 && !j.mendedSince(last.Opened) && !slices.ContainsFunc(j.Findings, func(f Finding) bool { return f.Gravity > Concern }) {
+		j.Findings[at].Gravity = Doubt
 	}
 }
 

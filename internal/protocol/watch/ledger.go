@@ -74,6 +74,8 @@ type Ledger struct {
 	// newsAt is when that began. echoedBy is the opener that last flooded one of this host's newest marks, at echoedAt.
 	newsAt, echoedAt time.Duration
 	echoedBy         core.HostID
+	// heardAt is when another host last sent a summary of the authority.
+	heardAt time.Duration
 	// saidSteady is the openers' word on steady, for a host that takes no part.
 	saidSteady bool
 	// unjudged is when the last round opened whose outcome this host has been shown, and cannot judge yet.

@@ -1,55 +1,37 @@
 package watch
 
 import (
-	"encoding/binary"
-	"slices"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
-// While no round is held, no motion goes unanswered. So an agent that has once listened for motions must go on showing that it does.
+// While no round is held, no motion goes unanswered. So each voting agent must keep showing that it listens for them.
 
-const (
-	// listenerTable has a row for each, so that a restart of the host hides none that has stopped.
-	listenerTable core.Table = "listeners"
-	// goneAfter is how many ticks it may go with no sign of that.
-	goneAfter = 30
-)
+// goneAfter is how many ticks it may go with no sign of that, counted from its host's start at the earliest.
+const goneAfter = 30
 
 // Listens takes a sign that one of this host's agents would see a motion.
 func (w *Watch) Listens(agent manifest.AgentID) {
-	last, known := w.listeners[agent]
-	if !known {
-		w.env.Disk.Put(listenerTable, binary.BigEndian.AppendUint32(nil, uint32(agent)), []byte{1})
-		w.env.Disk.Sync(func(error) {})
-	} else if w.ticks-last > goneAfter {
+	if w.gone(agent) {
 		w.env.After(0, w.report)
 	}
 	w.listeners[agent] = w.ticks
 }
 
-func (w *Watch) loadListeners() {
-	w.env.Disk.Scan(listenerTable, nil, func(key, _ []byte) bool {
-		if len(key) == 4 {
-			w.listeners[manifest.AgentID(binary.BigEndian.Uint32(key))] = 0
-		}
-		return true
-	})
-}
+func (w *Watch) gone(agent manifest.AgentID) bool { return w.ticks-w.listeners[agent] > goneAfter }
 
-// goneVoters returns the votes of this host's agents that have stopped listening, in any order.
+// goneVoters returns the votes of this host's agents that do not listen.
 func (w *Watch) goneVoters() (voters []round.Voter) {
 	m := w.env.Manifest()
-	for agent, last := range w.listeners {
-		if w.ticks-last <= goneAfter {
+	for id := range manifest.AuthorityID(len(m.Authorities)) {
+		if m.Authorities[id].Retired || !w.rounds.Serves(id) || !m.VotesIn(w.env.Self, id) {
 			continue
 		}
-		for id := range m.Authorities {
-			a := &m.Authorities[id]
-			if _, votes := slices.BinarySearch(a.Voters, agent); votes && !a.Retired && m.Agents[agent].Host == w.env.Self {
-				voters = append(voters, round.Voter{Authority: manifest.AuthorityID(id), Agent: agent})
+		e := m.Electorate(id)
+		self, _ := e.Member(w.env.Self)
+		for _, agent := range e.Members[self].Agents {
+			if w.gone(agent) {
+				voters = append(voters, round.Voter{Authority: id, Agent: agent})
 			}
 		}
 	}

@@ -22,14 +22,16 @@ const (
 type neighbour struct {
 	silent, unconnected int
 	met                 bool
-	// greeted says that a heartbeat has been sent over this connection.
-	greeted bool
+	// greeted says that a heartbeat has been sent over this connection, and barren that no frame has come over it.
+	greeted, barren bool
 	// lead is this host's clock when the last heartbeat came, less the time in it. theirLead is the same at the other end.
 	// A delay only adds to each, so one that is negative proves that its host's clock is behind by at least that much.
 	lead, theirLead time.Duration
 	heard           bool
 	// confirmed says that another of its neighbours agrees with its clock.
 	confirmed bool
+	// It was last sent a heartbeat at beatAt.
+	beatAt time.Duration
 }
 
 // behind returns by how much, at the least, this host's clock is behind the neighbour's. It is negative if it is ahead.
@@ -37,9 +39,22 @@ func (n *neighbour) behind() time.Duration { return max(-n.lead, 0) - max(-n.the
 
 func (w *Watch) neighbour(host core.HostID) *neighbour { return core.Entry(w.neighbours, host) }
 
+// linkUp trusts a new connection, unless the last brought nothing: a link whose connections all end at once is down.
 func (w *Watch) linkUp(host core.HostID) {
-	*w.neighbour(host) = neighbour{met: true}
+	n, unconnected := w.neighbour(host), 0
+	if n.barren {
+		unconnected = n.unconnected + 1
+	}
+	*n = neighbour{met: true, barren: true, unconnected: unconnected}
 	w.repeatSoon()
+}
+
+// heardFrom takes any frame as a sign of life, since a full link may hold heartbeats back.
+func (w *Watch) heardFrom(host core.HostID) {
+	n := w.neighbour(host)
+	if n.silent = 0; n.barren && w.relay.Up(host) {
+		n.barren, n.unconnected = false, 0
+	}
 }
 
 // beats reports whether heartbeats cross a link. Nothing but proofs passes to or from a quarantined host.
@@ -55,6 +70,8 @@ func (w *Watch) countSilence() {
 		n := w.neighbour(host)
 		if !w.relay.Up(host) {
 			n.unconnected++
+		} else if !w.beats(host) { // No frame need come.
+			n.barren, n.unconnected = false, 0
 		}
 		if !w.beats(host) {
 			n.silent, n.heard = 0, false
@@ -73,6 +90,7 @@ func (w *Watch) beat(host core.HostID) {
 	packet.Int(w.env.Wall().UnixMilli())
 	packet.Int(n.lead.Milliseconds())
 	packet.Bool(len(agreeing) > 1 || (len(agreeing) == 1 && agreeing[0] != n))
+	n.beatAt = w.env.Now()
 	n.greeted = w.env.Net.Send(core.Path{w.env.Self, host}, core.PortWatch, core.ClassAudit, packet)
 }
 
@@ -84,7 +102,7 @@ func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
 	w.env.HearClock(from, time.UnixMilli(sent))
 	n := w.neighbour(from)
 	*n = neighbour{
-		met: true, greeted: n.greeted, heard: true, confirmed: confirmed,
+		met: true, greeted: n.greeted, beatAt: n.beatAt, heard: true, confirmed: confirmed,
 		lead:      min(max(w.env.Wall().Sub(time.UnixMilli(sent)), -maxLead), maxLead),
 		theirLead: time.Duration(min(max(theirLead, -maxLead.Milliseconds()), maxLead.Milliseconds())) * time.Millisecond,
 	}
@@ -93,7 +111,7 @@ func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
 // lost reports whether a link has been dead for long enough to tell others.
 func (w *Watch) lost(host core.HostID) bool {
 	n := w.neighbour(host)
-	return n.silent >= lostAfterSilence || (n.unconnected >= lostAfterUnconnected && (n.met || w.PastStartup()))
+	return n.silent >= w.silenceLimit(host) || (n.unconnected >= lostAfterUnconnected && (n.met || w.PastStartup()))
 }
 
 // Hears reports whether a neighbour is connected, and has not fallen silent.

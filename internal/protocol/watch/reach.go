@@ -3,16 +3,12 @@ package watch
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
-
-// aftermath is how long a relay may stay under suspicion for packets that an outage lost.
-const aftermath = 2 * time.Minute
 
 // Reach says whether a host can be reached from this one.
 type Reach int
@@ -43,12 +39,10 @@ type reach struct {
 	witnessed wire.Bits
 	// links holds the lost links whose ends are both within reach.
 	links []manifest.Link
-	// lossy says that lost links have put some host out of reach. One that the manifest leaves with no link loses no packets.
-	lossy bool
-	// explainsUntil is when the last beginning or end of an outage no longer explains lost packets.
-	explainsUntil time.Duration
-	// unsettledSince is the first of those changes that have followed each other so closely.
-	unsettledSince time.Duration
+	// lostAt is when each link was last found lost.
+	lostAt map[manifest.Link]time.Duration
+	// unreportedUntil is when the hosts that were last cut off will have repeated their reports.
+	unreportedUntil time.Duration
 }
 
 func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b), B: max(a, b)} }
@@ -56,6 +50,10 @@ func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b),
 // Refresh works out who is within reach. That happens each second, and a caller may ask for it sooner.
 func (w *Watch) Refresh() {
 	lost, before := w.lostLinks(), w.reach
+	for link := range lost {
+		w.reach.lostAt[link] = w.env.Now()
+	}
+	w.env.Outages.Slow = w.slowLinks()
 	if before.lost != nil && maps.Equal(lost, before.lost) {
 		for host := range before.outages {
 			w.troubledAt[host] = w.env.Wall()
@@ -64,7 +62,7 @@ func (w *Watch) Refresh() {
 	}
 	w.reach.lost = lost
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
-	w.env.Outages = core.Outages{Links: lost}
+	w.env.Outages = core.Outages{Links: lost, Slow: w.env.Outages.Slow}
 	m, reached := w.env.Manifest(), w.flood(lost, func(host core.HostID) bool { return w.env.Standing.Carriage(host) == core.Removed })
 	w.reach.witnessed = w.flood(lost, w.env.Standing.Quarantined)
 	joined := reached
@@ -93,13 +91,10 @@ func (w *Watch) Refresh() {
 			w.reach.links = append(w.reach.links, link)
 		}
 	}
-	w.reach.lossy = len(lost) > 0 && len(w.reach.outages) > 0
-	sameHosts := maps.EqualFunc(w.reach.outages, before.outages, func(_, _ Outage) bool { return true })
-	if w.PastStartup() && ((!sameHosts && (w.reach.lossy || before.lossy)) || (len(lost) > 0 && !slices.Equal(w.reach.links, before.links))) {
-		if w.env.Now() >= w.reach.explainsUntil {
-			w.reach.unsettledSince = w.env.Now()
+	for host, was := range before.outages {
+		if was.Reach == CutOff && w.Reach(host) == Reached && w.PastStartup() {
+			w.reach.unreportedUntil = w.env.Now() + w.repeatGap() + tick
 		}
-		w.reach.explainsUntil = w.env.Now() + aftermath
 	}
 }
 
@@ -156,15 +151,6 @@ func (w *Watch) Outage(host core.HostID) Outage { return w.reach.outages[host] }
 
 // LinksDown returns the lost links whose ends are both within reach.
 func (w *Watch) LinksDown() []manifest.Link { return w.reach.links }
-
-// Lossy reports whether hosts are out of reach, or hosts or links were lately. Packets are then lost through no fault of the relays on their way.
-func (w *Watch) Lossy() bool { return w.reach.lossy || w.env.Now() < w.reach.explainsUntil }
-
-// LostLately reports whether an outage has begun or ended so lately that the relays around it may still be under suspicion.
-// A link that flaps for ever, or that a liar says does, is no such excuse.
-func (w *Watch) LostLately() bool {
-	return w.env.Now() < min(w.reach.explainsUntil, w.reach.unsettledSince+2*aftermath)
-}
 
 // TroubledSince reports whether a host has been down, starting or unable to vote after a time.
 func (w *Watch) TroubledSince(host core.HostID, at time.Time) bool {

@@ -21,6 +21,15 @@ func (w *Watch) absentVoters(id manifest.AuthorityID) []core.HostID {
 	})
 }
 
+// doubtsToTell follows this host's doubts once in a report's gap, at its own turn. After a blackout all hosts have some, and one
+// death would make them all report in the same second.
+func (w *Watch) doubtsToTell(doubting []manifest.AuthorityID) []manifest.AuthorityID {
+	if (w.ticks+int(w.env.Self))%int(w.reportGap()/tick) == 0 {
+		w.sent.doubting = doubting
+	}
+	return w.sent.doubting
+}
+
 // AwaitedReferees returns the absent voters of an authority, if it cannot hand over before one of them speaks for those that have restarted.
 func (w *Watch) AwaitedReferees(id manifest.AuthorityID) []core.HostID {
 	doubts := func(host core.HostID) bool { return w.Running(host) && slices.Contains(w.Report(host).Doubting, id) }

@@ -46,7 +46,9 @@ type Report struct {
 	Faults Faults
 	// Lost and Skewed list neighbours: those that it does not hear, and those whose clocks differ from its own.
 	Lost, Skewed []core.HostID
-	Silent       []round.Voter
+	// Slow lists those whose links carry far less than is declared.
+	Slow   []core.HostID
+	Silent []round.Voter
 	// Conflicts holds, for each authority that has one, the slot of a tally that is void or whose id was saved twice.
 	Conflicts []tally.Slot
 	// Doubting lists the authorities in which it cannot hand over, since it doubts its disk and a referee is away.
@@ -69,7 +71,12 @@ func (h *heldReport) replace(next *Report, now time.Time) {
 }
 
 func (r *Report) empty() bool {
-	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Silent)+len(r.Conflicts)+len(r.Doubting) == 0
+	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Slow)+len(r.Silent)+len(r.Conflicts)+len(r.Doubting) == 0
+}
+
+// concernsAll reports whether hosts of any region act on it, when they choose trees, or judge a manifest or a release.
+func (r *Report) concernsAll() bool {
+	return r.Faults&^(NotCounted|DiskLow) != 0 || len(r.Lost)+len(r.Slow)+len(r.Doubting) > 0
 }
 
 // Put appends the report.
@@ -83,6 +90,7 @@ func (r *Report) Put(w *wire.Writer) {
 	})
 	wire.PutList(w, r.Conflicts[:min(len(r.Conflicts), maxListed)], func(w *wire.Writer, slot tally.Slot) { slot.Put(w) })
 	wire.PutList(w, r.Doubting[:min(len(r.Doubting), maxListed)], wire.PutID)
+	wire.PutList(w, r.Slow[:min(len(r.Slow), maxListed)], wire.PutID)
 }
 
 func readReport(r *wire.Reader) *Report {
@@ -92,6 +100,7 @@ func readReport(r *wire.Reader) *Report {
 			return round.Voter{Authority: wire.ID[manifest.AuthorityID](r), Agent: wire.ID[manifest.AgentID](r)}
 		}),
 		Conflicts: wire.List(r, maxListed, tally.ReadSlot), Doubting: wire.List(r, maxListed, wire.ID[manifest.AuthorityID]),
+		Slow: wire.List(r, maxListed, wire.ID[core.HostID]),
 	}
 }
 
@@ -105,6 +114,8 @@ func (w *Watch) Own() *Report {
 	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
 		if w.lost(host) {
 			own.Lost = append(own.Lost, host)
+		} else if w.relay.Slow(host) {
+			own.Slow = append(own.Slow, host)
 		}
 	}
 	for voter, motions := range w.unanswered {
@@ -144,6 +155,7 @@ func (w *Watch) takeReport(from core.HostID, r *wire.Reader) {
 	}
 	stranger := func(host core.HostID) bool { return !m.Active(host) || !m.Linked(from, host) }
 	report.Lost, report.Skewed = slices.DeleteFunc(report.Lost, stranger), slices.DeleteFunc(report.Skewed, stranger)
+	report.Slow = slices.DeleteFunc(report.Slow, stranger)
 	report.Conflicts = slices.DeleteFunc(report.Conflicts, func(slot tally.Slot) bool { return slot.Number == 0 || int(slot.Authority) >= len(m.Authorities) })
 	slices.SortFunc(report.Silent, byVoter)
 	report.Silent = slices.DeleteFunc(slices.Compact(report.Silent), func(v round.Voter) bool {
@@ -171,12 +183,13 @@ func (w *Watch) hostRestarted(host core.HostID) {
 	}
 	w.keepLostLinks(host)
 	delete(w.reports, host)
+	delete(w.audience.watchers, host)
 	for _, neighbour := range w.env.Manifest().Neighbours(host) {
 		if held := w.reports[neighbour]; held != nil {
 			held.Lost = slices.DeleteFunc(held.Lost, func(lost core.HostID) bool { return lost == host })
 		}
 	}
-	w.troubledAt[host] = w.env.Wall()
+	w.troubledAt[host], w.startedAt[host] = w.env.Wall(), w.env.Now()
 	w.repeatSoon()
 }
 

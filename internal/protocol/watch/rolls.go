@@ -203,7 +203,7 @@ type Omission struct {
 }
 
 // Uncounted lists the authorities whose last rounds were saved without this host: by their
-// openers' own word, or because tallies that its ballot could have changed did not have it.
+// openers' own word, or because tallies that its ballot could have changed did not have it, or no opener answers it.
 func (w *Watch) Uncounted() (all []Omission) {
 	for id := range manifest.AuthorityID(len(w.env.Manifest().Authorities)) {
 		l := w.ledgers[id]
@@ -226,7 +226,7 @@ func (w *Watch) Uncounted() (all []Omission) {
 		if run != nil && run.missing() > fewMissing {
 			omission.crowd = run.missing() * len(w.env.Manifest().Hosts) / len(electorate.Members)
 		}
-		if run != nil || w.rounds.LeftOutBy(id, last.Opener) {
+		if run != nil || w.rounds.LeftOutBy(id, last.Opener) || w.longUnanswered() {
 			all = append(all, omission)
 		}
 	}

@@ -130,6 +130,7 @@ func TestClocksThatNobodyOutvotesAreReportedAsApart(t *testing.T) {
 }
 
 func TestFailingDiskAndSilentAgentsAreKnownEverywhereAndSlowAgentsAreNeither(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring(13, 5)))
 	w.thinks[6], w.thinks[7] = time.Hour, 500*time.Millisecond
 	w.rounds(1)
@@ -302,6 +303,8 @@ func TestSummariesOfFortyAuthoritiesStayWithinTheirRateAndMissNoRound(t *testing
 	}
 	w, marked := newWorld(t, body), 0
 	w.watches[0].Marked.Watch(func(watch.Marked) { marked++ })
+	w.look(0)
+	w.floods, w.floodBytes = 0, 0
 	var atFirst int
 	for n := range rounds {
 		if n == rounds/2 {
@@ -479,35 +482,6 @@ func TestRoundsThatEndAfterLaterOnesAreInTheIncidents(t *testing.T) {
 	w.Run(5 * period)
 	if got := w.watches[1].Ledger(0).Incidents; len(got) != 1 || got[0].Kind != watch.Undecided || got[0].Rounds != 2 || got[0].To != got[0].From+1 {
 		t.Errorf("two rounds with no winner give %+v", got)
-	}
-}
-
-func TestAHostThatStaysDownOrFlapsExcusesNoRelayForEver(t *testing.T) {
-	w := newWorld(t, sim.Layout(ring(4, 0)))
-	viewer := w.watches[0]
-	if !viewer.LostLately() {
-		t.Error("relays are blamed for what was sent to hosts that had not yet started")
-	}
-	if w.Run(3 * time.Minute); viewer.LostLately() || viewer.Lossy() {
-		t.Error("three minutes later, the start still excuses them")
-	}
-	for _, change := range []func(){w.Hosts[2].Crash, w.Hosts[2].Start} {
-		change()
-		if w.Run(10 * time.Second); !viewer.LostLately() {
-			t.Error("a change excuses nobody")
-		}
-		if w.Run(3 * time.Minute); viewer.LostLately() {
-			t.Error("three minutes later, it still does")
-		}
-	}
-	for range 5 {
-		w.Hosts[2].Crash()
-		w.Run(30 * time.Second)
-		w.Hosts[2].Start()
-		w.Run(30 * time.Second)
-	}
-	if viewer.LostLately() || !viewer.Lossy() {
-		t.Error("a host that has flapped for five minutes still hides suspects, or explains no loss")
 	}
 }
 

@@ -18,6 +18,9 @@ import (
 
 const period = 2 * time.Second
 
+// These are kinds of the watch's packets.
+const kindSightings, kindProbe, kindCopy = 6, 7, 9
+
 // world is a simulated mesh whose hosts watch it.
 type world struct {
 	*sim.Mesh
@@ -25,7 +28,7 @@ type world struct {
 	watches map[core.HostID]*watch.Watch
 	// thinks is how long a host's agents take to vote yes. Those that take an hour are dead.
 	thinks map[core.HostID]time.Duration
-	// floods counts the watchers' floods that have reached the first host.
+	// floods counts the watchers' floods that have reached the first host, and the copies that it was sent.
 	floods, floodBytes, proposed int
 }
 
@@ -53,9 +56,19 @@ func (w *world) build(env *core.Env) *node.Node {
 	env.Started.Watch(func() {
 		n.Watch.Start()
 		w.watches[env.Self] = n.Watch
+		var listen func()
+		listen = func() {
+			env.After(5*time.Second, listen)
+			for id, agent := range env.Manifest().Agents {
+				if agent.Host == env.Self && w.thinks[env.Self] < time.Hour {
+					n.Watch.Listens(manifest.AgentID(id))
+				}
+			}
+		}
+		env.After(15*time.Second, listen) // A test can have them dead from the start.
 		receive := env.Ports[core.PortWatch]
 		env.Ports[core.PortWatch] = func(p core.Packet) {
-			if p.Flooded && env.Self == 0 {
+			if (p.Flooded || p.Payload[0] == kindCopy) && env.Self == 0 {
 				w.floods++
 				w.floodBytes += len(p.Payload)
 			}

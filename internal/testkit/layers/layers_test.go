@@ -73,7 +73,7 @@ func TestNoPackageReachesOutOfItsLayer(t *testing.T) {
 // What a core takes from its Env, and the constructors of the cores that node.New puts together.
 var (
 	takesAPort  = regexp.MustCompile(`\.Ports\[[^\]]*\] *=[^=]`)
-	buildsACore = regexp.MustCompile(`\b(relay|presence|quarantine|route|gather|round|history|follow|mailbox|witness|escrow|watch|upgrade|change)\.New\(`)
+	buildsACore = regexp.MustCompile(`\b(relay|presence|quarantine|route|gather|round|intake|history|follow|mailbox|witness|escrow|watch|upgrade|change)\.New\(`)
 )
 
 // A core that is built anywhere else would run on real hosts and not in the simulator.

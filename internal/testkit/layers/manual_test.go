@@ -46,13 +46,30 @@ func TestEveryLinkOfAPageOrAnAlertLeadsSomewhere(t *testing.T) {
 	}
 }
 
+// An open bug is on the page of bugs, and a limit on another page of the manual. The README repeats the worst bugs.
 func TestKnownIssuesAreTheBugsThatAreNotFixed(t *testing.T) {
 	tree := os.DirFS(tooltest.InRepository(t, "."))
-	_, issues, _ := strings.Cut(text(tree, "README.md"), "## Known issues")
+	const page = "docs/known-issues.md"
+	bugs, readme, manual := text(tree, page), text(tree, "README.md"), ""
+	for _, other := range tooltest.Must(fs.Glob(tree, "docs/*.md")) {
+		if other != page {
+			manual += text(tree, other)
+		}
+	}
+	worst := strings.Split(bugs, "\n## ")[1]
 	for _, bug := range tooltest.Must(fs.Glob(tree, "journal/bugs/*-*.md")) {
-		fixed, listed := strings.Contains(text(tree, bug), "\nState: fixed"), strings.Contains(issues, bug)
-		if fixed == listed {
-			t.Errorf("%s: fixed is %v, and listed among the known issues is %v", bug, fixed, listed)
+		fixed, limit := strings.Contains(text(tree, bug), "\nState: fixed"), strings.Contains(text(tree, bug), "\nState: limit")
+		if open, listed := !fixed && !limit, strings.Contains(bugs, bug); open != listed {
+			t.Errorf("%s: open is %v, and listed in %s is %v", bug, open, page, listed)
+		}
+		if limit && !strings.Contains(manual, bug) {
+			t.Errorf("%s is a limit, and the manual does not state it", bug)
+		}
+		if fixed && strings.Contains(text(tree, "docs/promises.md"), bug) {
+			t.Errorf("%s is fixed, and still limits a promise", bug)
+		}
+		if wrong, listed := strings.Contains(worst, bug), strings.Contains(readme, bug); wrong && !listed || fixed && listed {
+			t.Errorf("%s: loses data or answers wrongly is %v, and listed in the README is %v", bug, wrong, listed)
 		}
 	}
 }

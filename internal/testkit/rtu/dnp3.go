@@ -21,6 +21,8 @@ const (
 // Loopback has this machine's own addresses.
 var Loopback = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
 
+const underLocalControl dnp3.Status = 7
+
 // DNP3 is an outstation with breakers, which start closed, and a frequency, which starts at 60 Hz. It answers callers on Loopback.
 //
 // Of n breakers, number i takes "trip i" and "close i". It shows "binary i" and "double i" (1 is closed), its lockout as "binary n+i",
@@ -34,8 +36,8 @@ type DNP3 struct {
 }
 
 type breaker struct {
-	open, stuck    bool
-	mw, operations float64
+	open, stuck, local bool
+	mw, operations     float64
 }
 
 // Operated is a control that a DNP3 has carried out.
@@ -102,6 +104,9 @@ func (r *DNP3) SetLoad(i int, mw float64) { r.change(i, func(b *breaker) { b.mw 
 // Stick makes a breaker stay where it is, though its controls are accepted.
 func (r *DNP3) Stick(i int, stuck bool) { r.change(i, func(b *breaker) { b.stuck = stuck }) }
 
+// Refuse has a breaker refuse all controls, as under local control.
+func (r *DNP3) Refuse(i int, refuses bool) { r.change(i, func(b *breaker) { b.local = refuses }) }
+
 // Move switches a breaker as a crew would.
 func (r *DNP3) Move(i int, closed bool) { r.change(i, func(b *breaker) { b.move(!closed) }) }
 
@@ -147,6 +152,10 @@ func (r *DNP3) control(c dnp3.Control, operate bool) dnp3.Status {
 	switches, latches := c.Code == dnp3.Trip || c.Code == dnp3.Close, c.Code == dnp3.LatchOn || c.Code == dnp3.LatchOff
 	if known := switches || latches || c.Kind == dnp3.Setpoint; !known || c.Index >= len(r.breakers) {
 		return dnp3.NotSupported
+	}
+	var local bool
+	if r.change(c.Index, func(b *breaker) { local = b.local }); local {
+		return underLocalControl
 	}
 	if operate {
 		r.change(c.Index, func(b *breaker) {

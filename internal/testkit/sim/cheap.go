@@ -58,6 +58,8 @@ func (cheap) TakeHint(hint []byte, shares ...keys.Share) bool {
 	return len(hint) == len(shares)*len(keys.Share{})
 }
 
+func (cheap) Favour([]keys.Public) {}
+
 func (cheap) Expect(keys.Share) {}
 
 func (cheap) Add(shares ...keys.Share) (keys.Share, error) {

@@ -15,6 +15,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -24,6 +26,7 @@ import (
 
 const (
 	costHosts = 24
+	settling  = 30 * time.Second
 	// costSpell is long enough for audits and other slow work to count.
 	costSpell = 2 * time.Minute
 )
@@ -107,7 +110,10 @@ func (d *countedDisk) Sync(done func(error)) {
 }
 
 // newMeter returns a ring with chords that has settled. Every agent votes at once.
-func newMeter() meter {
+func newMeter() meter { return newAttackedMeter(0) }
+
+// newAttackedMeter has some hosts drop all that they should relay.
+func newAttackedMeter(seed uint64, droppers ...core.HostID) meter {
 	var edges strings.Builder
 	for _, step := range []int{1, 5} {
 		for host := range costHosts {
@@ -115,17 +121,27 @@ func newMeter() meter {
 		}
 	}
 	spent := costs{}
-	mesh := sim.New(sim.Options{Body: sim.Layout(edges.String()), Suite: countedSuite{sim.Cheap, spent}, Build: func(env *core.Env) *node.Node {
+	mesh := sim.New(sim.Options{Body: sim.Layout(edges.String()), Seed: seed, Suite: countedSuite{sim.Cheap, spent}, Build: func(env *core.Env) *node.Node {
 		env.Links, env.Disk = countedLinks{env.Links, spent}, &countedDisk{Disk: env.Disk, env: env, spent: spent}
-		n := node.New(env)
+		build := node.New
+		if slices.Contains(droppers, env.Self) {
+			build = newDropper
+		}
+		n := build(env)
 		n.Rounds.Motions.Watch(func(open round.Open) {
 			env.After(0, func() { n.Rounds.Vote(open.Agents[0], 0, open.Motion.Slot.Number, 0) })
 		})
 		return n
 	}})
-	mesh.Run(30 * time.Second)
+	mesh.Run(settling)
 	clear(spent)
 	return meter{mesh, spent}
+}
+
+func newDropper(env *core.Env) *node.Node {
+	foothold := intruder.Enter(env, func(intruder.Act) {})
+	env.After(settling, func() { tooltest.Must(0, foothold.Start(intruder.Attack{Do: string(scenario.DropRelay), Share: 1})) })
+	return foothold.Node
 }
 
 // wantAtMost compares the costs of each of so many units with their bounds. A cost that has no bound must be nil.
@@ -156,6 +172,31 @@ func TestARoundCostsLittleForEachVoter(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()
 	m := newMeter()
+	m.wantAtMost(t, m.saveRounds(t)*costHosts, costs{
+		"frames": 24, "bytes sent": 23_400, "signatures": 21, "signatures checked": 52, "shares": 3.75, "sums checked": 4, "syncs": 2.6, "bytes stored": 2500,
+	})
+}
+
+// One run's cost depends on which trees meet a dropper, so this adds up two. Its bounds are only a tenth above the counts.
+func TestARoundBehindDroppersCostsLittleForEachVoter(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	total, rounds := meter{spent: costs{}}, 0
+	for seed := range uint64(2) {
+		m := newAttackedMeter(seed, 1, 5, 19, 8, 11, 14, 17) // The first three leave the opener one honest neighbour.
+		rounds += m.saveRounds(t)
+		for what, count := range m.spent {
+			total.spent[what] += count
+		}
+	}
+	total.wantAtMost(t, rounds*costHosts, costs{
+		"frames": 28, "bytes sent": 26_200, "signatures": 21.7, "signatures checked": 57, "shares": 3.3, "sums checked": 3.5, "syncs": 2.53, "bytes stored": 3570,
+	})
+}
+
+// saveRounds fills a spell with rounds, each of which must be saved in its period, and returns their number.
+func (m meter) saveRounds(t *testing.T) int {
+	t.Helper()
 	opener, main := m.Hosts[0], m.Chain.Latest().Authorities[0]
 	rounds := int(costSpell / main.Period)
 	for n := range rounds {
@@ -165,9 +206,7 @@ func TestARoundCostsLittleForEachVoter(t *testing.T) {
 			t.Fatalf("round %d is %v", n, latest.State)
 		}
 	}
-	m.wantAtMost(t, rounds*costHosts, costs{
-		"frames": 24, "bytes sent": 23_400, "signatures": 21, "signatures checked": 52, "shares": 3.75, "sums checked": 4, "syncs": 2.6, "bytes stored": 2500,
-	})
+	return rounds
 }
 
 func TestAMessageCostsLittle(t *testing.T) {

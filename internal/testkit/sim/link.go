@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tcpmodel"
 )
 
 // ErrRevoked is why a host halts when a manifest no longer names its key.
@@ -27,10 +28,29 @@ type Link struct {
 	Delay, Jitter time.Duration
 	// BytesPerSecond caps each direction; 0 is no cap.
 	BytesPerSecond int
+	// Loss is the share of packets that TCP must send again.
+	Loss float64
 	// Bytes counts the frames' bytes, both ways.
 	Bytes int
 
 	silent map[core.HostID]bool // By sender.
+	sent   [2]tcpmodel.Sent     // The lower host's comes first.
+}
+
+// A real link puts a header on each frame, TLS adds to each record, and a quiet link sends empty frames.
+const (
+	frameHeader                 = 5
+	recordBytes, recordOverhead = 16 << 10, 22
+)
+
+// Sent returns what real hosts would have given to TCP so far, on one direction of a link. It leaves out handshakes and manifests.
+func (m *Mesh) Sent(from, to core.HostID) tcpmodel.Sent { return *m.Link(from, to).way(from, to) }
+
+func (l *Link) way(from, to core.HostID) *tcpmodel.Sent {
+	if from < to {
+		return &l.sent[0]
+	}
+	return &l.sent[1]
 }
 
 // Link returns the wire between two hosts.
@@ -80,6 +100,7 @@ type end struct {
 	other          *end
 	link           *Link
 	closed, broken bool
+	began          time.Duration
 	wireFree       time.Duration // When the last frame will have left.
 	fullSince      time.Duration
 	gauged         bool
@@ -135,7 +156,7 @@ func (l *life) connect(peer *life, link *Link) bool {
 		old.close()
 		peer.run(func() { peer.env.LinkDown.Fire(l.host.ID) })
 	}
-	near, far := &end{life: l, link: link}, &end{life: peer, link: link}
+	near, far := &end{life: l, link: link, began: l.host.mesh.now}, &end{life: peer, link: link, began: l.host.mesh.now}
 	near.other, far.other = far, near
 	l.ends[peer.host.ID], peer.ends[l.host.ID] = near, far
 	l.run(func() { l.env.LinkUp.Fire(peer.host.ID) })
@@ -175,22 +196,33 @@ func (e *end) carry(size int, arrive func()) {
 	if e.broken {
 		return
 	}
-	e.link.Bytes += size
+	e.count(size)
 	if mesh.now > e.wireFree+time.Millisecond {
 		e.fullSince = mesh.now
 	}
 	e.gauged = e.gauged || (e.link.BytesPerSecond > 0 && mesh.now-e.fullSince >= gaugeTime)
 	e.wroteAt = max(mesh.now, e.life.host.BusyUntil)
+	resending := tcpmodel.Stall(size, e.wroteAt-e.wireFree, e.link.Delay, e.link.Loss, mesh.Rand.Float64)
 	e.wireFree = max(e.wireFree, e.wroteAt, e.other.throttledUntil)
 	if e.link.BytesPerSecond > 0 {
 		e.wireFree += time.Duration(size) * time.Second / time.Duration(e.link.BytesPerSecond)
 	}
-	e.lastArrival = max(e.lastArrival, e.wireFree+e.link.Delay+mesh.upTo(e.link.Jitter))
+	e.lastArrival = max(e.lastArrival, e.wireFree+e.link.Delay+resending+mesh.upTo(e.link.Jitter))
 	e.other.life.After(e.lastArrival-mesh.now, func() {
 		if !e.other.closed {
 			arrive()
 		}
 	})
+}
+
+// count books a frame, and the heartbeats since the last.
+func (e *end) count(size int) {
+	sent, now := e.link.way(e.life.host.ID, e.other.life.host.ID), e.life.host.mesh.now
+	for range (now - max(e.wroteAt, e.began)) / e.life.env.Manifest().Mesh().Quiet(int(e.life.host.ID), int(e.other.life.host.ID)) {
+		sent.Add(frameHeader + recordOverhead)
+	}
+	sent.Add(frameHeader + size + recordOverhead*(1+size/recordBytes))
+	e.link.Bytes += size
 }
 
 func (l *life) Write(to core.HostID, frame []byte, bulk bool) {

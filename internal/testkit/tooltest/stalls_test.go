@@ -20,3 +20,30 @@ func TestOnlyAStallThatOverlapsIsAnExcuse(t *testing.T) {
 		}
 	})
 }
+
+func TestStallsThatTakeMostOfATestExcuseNothing(t *testing.T) {
+	t.Setenv("QMESH_IDLE", "")
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct {
+			stall, calm     time.Duration
+			asks, tolerable bool
+		}{
+			{20 * time.Second, 30 * time.Second, true, true},
+			{20 * time.Second, 10 * time.Second, true, false},
+			{20 * time.Second, 10 * time.Second, false, true},
+			{3 * time.Second, time.Second, true, true},
+		} {
+			began := time.Now()
+			s := &Stalls{ran: began}
+			for time.Sleep(c.stall); time.Since(began) <= c.stall+c.calm; time.Sleep(shortestStall / 2) {
+				s.runsAt(time.Now())
+			}
+			if c.asks {
+				s.Excuse(began, time.Now())
+			}
+			if text, tolerable := s.account(began); tolerable != c.tolerable {
+				t.Errorf("%s: tolerable is %v", text, tolerable)
+			}
+		}
+	})
+}

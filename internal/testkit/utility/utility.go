@@ -35,6 +35,7 @@ point.frequency = { device = "rtu", at = "analog %d", valid = [55, 65] }
 
 [question.shed]
 point = "frequency"
+local = false
 amounts = [0, 100, 10]
 vote = [{ below = 59.3, choose = 30 }]
 propose = { below = 59.3 }

@@ -1012,6 +1012,130 @@ func (x *ListSlotsResponse) GetUnjudged() [][]byte {
 	return nil
 }
 
+type Challenge struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	FromSlot  uint64                 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
+	// From 1 to 8,192 slots.
+	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// 16 random bytes, new for each call.
+	Nonce []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Until this long after the call, the host waits for more voters than a quorum, if they could rule out more slots. Up to 6,000.
+	PatienceMs    uint32 `protobuf:"varint,5,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Challenge) Reset() {
+	*x = Challenge{}
+	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Challenge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Challenge) ProtoMessage() {}
+
+func (x *Challenge) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
+func (*Challenge) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Challenge) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
+func (x *Challenge) GetFromSlot() uint64 {
+	if x != nil {
+		return x.FromSlot
+	}
+	return 0
+}
+
+func (x *Challenge) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Challenge) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Challenge) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
+}
+
+type Testimonies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One statement from each voter that has answered, as spec/history.md describes. After 6 s they may be fewer than a quorum.
+	Signed        [][]byte `protobuf:"bytes,1,rep,name=signed,proto3" json:"signed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimonies) Reset() {
+	*x = Testimonies{}
+	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimonies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimonies) ProtoMessage() {}
+
+func (x *Testimonies) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimonies.ProtoReflect.Descriptor instead.
+func (*Testimonies) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Testimonies) GetSigned() [][]byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leave it out to get only the manifests.
@@ -1027,7 +1151,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1163,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1176,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExportRequest) GetWhat() isExportRequest_What {
@@ -1106,7 +1230,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1242,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1255,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -1166,7 +1290,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1302,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1315,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1313,7 +1437,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1449,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1462,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -1371,7 +1495,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1507,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1520,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1489,7 +1613,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[17]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1625,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[17]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1638,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Failure) GetCode() uint32 {
@@ -1618,7 +1742,16 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\voldest_slot\x18\x02 \x01(\x04R\n" +
 	"oldestSlot\x12%\n" +
 	"\x0earchived_below\x18\x03 \x01(\x04R\rarchivedBelow\x12\x1a\n" +
-	"\bunjudged\x18\x04 \x03(\fR\bunjudged\"a\n" +
+	"\bunjudged\x18\x04 \x03(\fR\bunjudged\"\x93\x01\n" +
+	"\tChallenge\x12\x1c\n" +
+	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
+	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\x12\x1f\n" +
+	"\vpatience_ms\x18\x05 \x01(\rR\n" +
+	"patienceMs\"%\n" +
+	"\vTestimonies\x12\x16\n" +
+	"\x06signed\x18\x01 \x03(\fR\x06signed\"a\n" +
 	"\rExportRequest\x122\n" +
 	"\x05round\x18\x01 \x01(\v2\x1a.qmesh.v1.GetResultRequestH\x00R\x05round\x12\x14\n" +
 	"\x04host\x18\x02 \x01(\tH\x00R\x04hostB\x06\n" +
@@ -1659,7 +1792,7 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x17VOTE_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13VOTE_STATUS_COUNTED\x10\x01\x12\x14\n" +
 	"\x10VOTE_STATUS_LATE\x10\x02\x12\x17\n" +
-	"\x13VOTE_STATUS_REFUSED\x10\x032\x9b\x04\n" +
+	"\x13VOTE_STATUS_REFUSED\x10\x032\xda\x04\n" +
 	"\fAgentService\x12A\n" +
 	"\bDescribe\x12\x19.qmesh.v1.DescribeRequest\x1a\x1a.qmesh.v1.DescribeResponse\x12>\n" +
 	"\aPropose\x12\x18.qmesh.v1.ProposeRequest\x1a\x19.qmesh.v1.ProposeResponse\x125\n" +
@@ -1667,7 +1800,8 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x04Poll\x12\x17.qmesh.v1.FollowRequest\x1a\x10.qmesh.v1.Events\x125\n" +
 	"\x06Follow\x12\x17.qmesh.v1.FollowRequest\x1a\x10.qmesh.v1.Events0\x01\x129\n" +
 	"\tGetResult\x12\x1a.qmesh.v1.GetResultRequest\x1a\x10.qmesh.v1.Result\x12D\n" +
-	"\tListSlots\x12\x1a.qmesh.v1.ListSlotsRequest\x1a\x1b.qmesh.v1.ListSlotsResponse\x123\n" +
+	"\tListSlots\x12\x1a.qmesh.v1.ListSlotsRequest\x1a\x1b.qmesh.v1.ListSlotsResponse\x12=\n" +
+	"\x0fChallengeVoters\x12\x13.qmesh.v1.Challenge\x1a\x15.qmesh.v1.Testimonies\x123\n" +
 	"\x06Export\x12\x17.qmesh.v1.ExportRequest\x1a\x10.qmesh.v1.Bundle\x121\n" +
 	"\aSession\x12\x0f.qmesh.v1.Calls\x1a\x11.qmesh.v1.Replies(\x010\x01B9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
@@ -1684,7 +1818,7 @@ func file_qmesh_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qmesh_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_qmesh_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_qmesh_v1_agent_proto_goTypes = []any{
 	(VoteStatus)(0),               // 0: qmesh.v1.VoteStatus
 	(*DescribeRequest)(nil),       // 1: qmesh.v1.DescribeRequest
@@ -1699,40 +1833,42 @@ var file_qmesh_v1_agent_proto_goTypes = []any{
 	(*GetResultRequest)(nil),      // 10: qmesh.v1.GetResultRequest
 	(*ListSlotsRequest)(nil),      // 11: qmesh.v1.ListSlotsRequest
 	(*ListSlotsResponse)(nil),     // 12: qmesh.v1.ListSlotsResponse
-	(*ExportRequest)(nil),         // 13: qmesh.v1.ExportRequest
-	(*Calls)(nil),                 // 14: qmesh.v1.Calls
-	(*Call)(nil),                  // 15: qmesh.v1.Call
-	(*Replies)(nil),               // 16: qmesh.v1.Replies
-	(*Reply)(nil),                 // 17: qmesh.v1.Reply
-	(*Failure)(nil),               // 18: qmesh.v1.Failure
-	nil,                           // 19: qmesh.v1.DescribeResponse.PresentSlotsEntry
-	nil,                           // 20: qmesh.v1.DescribeResponse.ClockChecksEntry
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*Motion)(nil),                // 22: qmesh.v1.Motion
-	(*Result)(nil),                // 23: qmesh.v1.Result
-	(*Alarm)(nil),                 // 24: qmesh.v1.Alarm
-	(*Bundle)(nil),                // 25: qmesh.v1.Bundle
+	(*Challenge)(nil),             // 13: qmesh.v1.Challenge
+	(*Testimonies)(nil),           // 14: qmesh.v1.Testimonies
+	(*ExportRequest)(nil),         // 15: qmesh.v1.ExportRequest
+	(*Calls)(nil),                 // 16: qmesh.v1.Calls
+	(*Call)(nil),                  // 17: qmesh.v1.Call
+	(*Replies)(nil),               // 18: qmesh.v1.Replies
+	(*Reply)(nil),                 // 19: qmesh.v1.Reply
+	(*Failure)(nil),               // 20: qmesh.v1.Failure
+	nil,                           // 21: qmesh.v1.DescribeResponse.PresentSlotsEntry
+	nil,                           // 22: qmesh.v1.DescribeResponse.ClockChecksEntry
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*Motion)(nil),                // 24: qmesh.v1.Motion
+	(*Result)(nil),                // 25: qmesh.v1.Result
+	(*Alarm)(nil),                 // 26: qmesh.v1.Alarm
+	(*Bundle)(nil),                // 27: qmesh.v1.Bundle
 }
 var file_qmesh_v1_agent_proto_depIdxs = []int32{
-	19, // 0: qmesh.v1.DescribeResponse.present_slots:type_name -> qmesh.v1.DescribeResponse.PresentSlotsEntry
-	21, // 1: qmesh.v1.DescribeResponse.now:type_name -> google.protobuf.Timestamp
-	20, // 2: qmesh.v1.DescribeResponse.clock_checks:type_name -> qmesh.v1.DescribeResponse.ClockChecksEntry
-	21, // 3: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
+	21, // 0: qmesh.v1.DescribeResponse.present_slots:type_name -> qmesh.v1.DescribeResponse.PresentSlotsEntry
+	23, // 1: qmesh.v1.DescribeResponse.now:type_name -> google.protobuf.Timestamp
+	22, // 2: qmesh.v1.DescribeResponse.clock_checks:type_name -> qmesh.v1.DescribeResponse.ClockChecksEntry
+	23, // 3: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 4: qmesh.v1.VoteResponse.status:type_name -> qmesh.v1.VoteStatus
-	22, // 5: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
-	23, // 6: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
-	24, // 7: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
-	23, // 8: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
+	24, // 5: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
+	25, // 6: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
+	26, // 7: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
+	25, // 8: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
 	10, // 9: qmesh.v1.ExportRequest.round:type_name -> qmesh.v1.GetResultRequest
-	15, // 10: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
+	17, // 10: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
 	8,  // 11: qmesh.v1.Call.follow:type_name -> qmesh.v1.FollowRequest
 	6,  // 12: qmesh.v1.Call.vote:type_name -> qmesh.v1.VoteRequest
 	4,  // 13: qmesh.v1.Call.propose:type_name -> qmesh.v1.ProposeRequest
-	17, // 14: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
+	19, // 14: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
 	9,  // 15: qmesh.v1.Reply.events:type_name -> qmesh.v1.Events
 	7,  // 16: qmesh.v1.Reply.vote:type_name -> qmesh.v1.VoteResponse
 	5,  // 17: qmesh.v1.Reply.propose:type_name -> qmesh.v1.ProposeResponse
-	18, // 18: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
+	20, // 18: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
 	3,  // 19: qmesh.v1.DescribeResponse.ClockChecksEntry.value:type_name -> qmesh.v1.ClockCheck
 	1,  // 20: qmesh.v1.AgentService.Describe:input_type -> qmesh.v1.DescribeRequest
 	4,  // 21: qmesh.v1.AgentService.Propose:input_type -> qmesh.v1.ProposeRequest
@@ -1741,19 +1877,21 @@ var file_qmesh_v1_agent_proto_depIdxs = []int32{
 	8,  // 24: qmesh.v1.AgentService.Follow:input_type -> qmesh.v1.FollowRequest
 	10, // 25: qmesh.v1.AgentService.GetResult:input_type -> qmesh.v1.GetResultRequest
 	11, // 26: qmesh.v1.AgentService.ListSlots:input_type -> qmesh.v1.ListSlotsRequest
-	13, // 27: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
-	14, // 28: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
-	2,  // 29: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
-	5,  // 30: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
-	7,  // 31: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
-	9,  // 32: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
-	9,  // 33: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
-	23, // 34: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
-	12, // 35: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
-	25, // 36: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
-	16, // 37: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
+	13, // 27: qmesh.v1.AgentService.ChallengeVoters:input_type -> qmesh.v1.Challenge
+	15, // 28: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
+	16, // 29: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
+	2,  // 30: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
+	5,  // 31: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
+	7,  // 32: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
+	9,  // 33: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
+	9,  // 34: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
+	25, // 35: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
+	12, // 36: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
+	14, // 37: qmesh.v1.AgentService.ChallengeVoters:output_type -> qmesh.v1.Testimonies
+	27, // 38: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
+	18, // 39: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -1766,17 +1904,17 @@ func file_qmesh_v1_agent_proto_init() {
 	}
 	file_qmesh_v1_round_proto_init()
 	file_qmesh_v1_agent_proto_msgTypes[1].OneofWrappers = []any{}
-	file_qmesh_v1_agent_proto_msgTypes[12].OneofWrappers = []any{
+	file_qmesh_v1_agent_proto_msgTypes[14].OneofWrappers = []any{
 		(*ExportRequest_Round)(nil),
 		(*ExportRequest_Host)(nil),
 	}
-	file_qmesh_v1_agent_proto_msgTypes[14].OneofWrappers = []any{
+	file_qmesh_v1_agent_proto_msgTypes[16].OneofWrappers = []any{
 		(*Call_Follow)(nil),
 		(*Call_Vote)(nil),
 		(*Call_Propose)(nil),
 		(*Call_Cancel)(nil),
 	}
-	file_qmesh_v1_agent_proto_msgTypes[16].OneofWrappers = []any{
+	file_qmesh_v1_agent_proto_msgTypes[18].OneofWrappers = []any{
 		(*Reply_Events)(nil),
 		(*Reply_Vote)(nil),
 		(*Reply_Propose)(nil),
@@ -1788,7 +1926,7 @@ func file_qmesh_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_agent_proto_rawDesc), len(file_qmesh_v1_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

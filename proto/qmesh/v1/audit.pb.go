@@ -249,7 +249,9 @@ type LogReport struct {
 	// The latest blocks, oldest first.
 	Latest []*LogBlock `protobuf:"bytes,13,rep,name=latest,proto3" json:"latest,omitempty"`
 	// Blocks that an audit cannot check, since they may be signed under a branch of the manifests that their host has left.
-	Unchecked     int64 `protobuf:"varint,14,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Unchecked int64 `protobuf:"varint,14,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// Blocks that lack the packets of a neighbour that flooded.
+	Thinned       int64 `protobuf:"varint,15,opt,name=thinned,proto3" json:"thinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +380,13 @@ func (x *LogReport) GetLatest() []*LogBlock {
 func (x *LogReport) GetUnchecked() int64 {
 	if x != nil {
 		return x.Unchecked
+	}
+	return 0
+}
+
+func (x *LogReport) GetThinned() int64 {
+	if x != nil {
+		return x.Thinned
 	}
 	return 0
 }
@@ -605,7 +614,7 @@ const file_qmesh_v1_audit_proto_rawDesc = "" +
 	"\tmanifests\x18\x04 \x03(\fR\tmanifests\"*\n" +
 	"\x12ReportProofRequest\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x15\n" +
-	"\x13ReportProofResponse\"\xfd\x02\n" +
+	"\x13ReportProofResponse\"\x97\x03\n" +
 	"\tLogReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\"\n" +
@@ -621,7 +630,8 @@ const file_qmesh_v1_audit_proto_rawDesc = "" +
 	"\aoffence\x18\v \x01(\tR\aoffence\x12\x14\n" +
 	"\x05proof\x18\f \x01(\fR\x05proof\x12*\n" +
 	"\x06latest\x18\r \x03(\v2\x12.qmesh.v1.LogBlockR\x06latest\x12\x1c\n" +
-	"\tunchecked\x18\x0e \x01(\x03R\tunchecked\"\x98\x01\n" +
+	"\tunchecked\x18\x0e \x01(\x03R\tunchecked\x12\x18\n" +
+	"\athinned\x18\x0f \x01(\x03R\athinned\"\x98\x01\n" +
 	"\bLogBlock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\tR\x04time\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\x12\x16\n" +

@@ -22,6 +22,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DirectRequest_Action int32
+
+const (
+	DirectRequest_ACTION_UNSPECIFIED DirectRequest_Action = 0
+	// Gateways send no close, rotation's step or make-up trip. Trips for a sag, and by hand, still work.
+	DirectRequest_ACTION_STAND_DOWN DirectRequest_Action = 1
+	// Ends that. It takes the giver, or two dispatchers on different hosts within five minutes. No earlier order goes on.
+	DirectRequest_ACTION_RESUME DirectRequest_Action = 2
+	// Trips one feeder, which then counts against the limit, and which no restore or reserve closes, until it is seen closed.
+	DirectRequest_ACTION_OPEN DirectRequest_Action = 3
+	// Closes one feeder, whoever has opened it.
+	DirectRequest_ACTION_CLOSE DirectRequest_Action = 4
+)
+
+// Enum value maps for DirectRequest_Action.
+var (
+	DirectRequest_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_STAND_DOWN",
+		2: "ACTION_RESUME",
+		3: "ACTION_OPEN",
+		4: "ACTION_CLOSE",
+	}
+	DirectRequest_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"ACTION_STAND_DOWN":  1,
+		"ACTION_RESUME":      2,
+		"ACTION_OPEN":        3,
+		"ACTION_CLOSE":       4,
+	}
+)
+
+func (x DirectRequest_Action) Enum() *DirectRequest_Action {
+	p := new(DirectRequest_Action)
+	*p = x
+	return p
+}
+
+func (x DirectRequest_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DirectRequest_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_qmesh_v1_dispatch_proto_enumTypes[0].Descriptor()
+}
+
+func (DirectRequest_Action) Type() protoreflect.EnumType {
+	return &file_qmesh_v1_dispatch_proto_enumTypes[0]
+}
+
+func (x DirectRequest_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DirectRequest_Action.Descriptor instead.
+func (DirectRequest_Action) EnumDescriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type FeederView_State int32
 
 const (
@@ -40,20 +99,26 @@ const (
 	FeederView_STATE_SILENT FeederView_State = 7
 	// It is open, and not by an order.
 	FeederView_STATE_OUT FeederView_State = 8
+	// It is on, and a dispatcher has had all orders spare it.
+	FeederView_STATE_SPARED FeederView_State = 9
+	// A dispatcher has opened it by name, and it reads open.
+	FeederView_STATE_OPENED FeederView_State = 10
 )
 
 // Enum value maps for FeederView_State.
 var (
 	FeederView_State_name = map[int32]string{
-		0: "STATE_UNSPECIFIED",
-		1: "STATE_ON",
-		2: "STATE_OPENING",
-		3: "STATE_OFF",
-		4: "STATE_CLOSING",
-		5: "STATE_FAILED_TO_OPEN",
-		6: "STATE_FAILED_TO_CLOSE",
-		7: "STATE_SILENT",
-		8: "STATE_OUT",
+		0:  "STATE_UNSPECIFIED",
+		1:  "STATE_ON",
+		2:  "STATE_OPENING",
+		3:  "STATE_OFF",
+		4:  "STATE_CLOSING",
+		5:  "STATE_FAILED_TO_OPEN",
+		6:  "STATE_FAILED_TO_CLOSE",
+		7:  "STATE_SILENT",
+		8:  "STATE_OUT",
+		9:  "STATE_SPARED",
+		10: "STATE_OPENED",
 	}
 	FeederView_State_value = map[string]int32{
 		"STATE_UNSPECIFIED":     0,
@@ -65,6 +130,8 @@ var (
 		"STATE_FAILED_TO_CLOSE": 6,
 		"STATE_SILENT":          7,
 		"STATE_OUT":             8,
+		"STATE_SPARED":          9,
+		"STATE_OPENED":          10,
 	}
 )
 
@@ -79,11 +146,11 @@ func (x FeederView_State) String() string {
 }
 
 func (FeederView_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_qmesh_v1_dispatch_proto_enumTypes[0].Descriptor()
+	return file_qmesh_v1_dispatch_proto_enumTypes[1].Descriptor()
 }
 
 func (FeederView_State) Type() protoreflect.EnumType {
-	return &file_qmesh_v1_dispatch_proto_enumTypes[0]
+	return &file_qmesh_v1_dispatch_proto_enumTypes[1]
 }
 
 func (x FeederView_State) Number() protoreflect.EnumNumber {
@@ -92,7 +159,7 @@ func (x FeederView_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FeederView_State.Descriptor instead.
 func (FeederView_State) EnumDescriptor() ([]byte, []int) {
-	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{2, 0}
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type OrderRequest struct {
@@ -115,7 +182,10 @@ type OrderRequest struct {
 	//	*OrderRequest_Unseen
 	Give isOrderRequest_Give `protobuf_oneof:"give"`
 	// The order is the one for which another dispatcher has asked. Give none of its fields.
-	Approve       bool `protobuf:"varint,9,opt,name=approve,proto3" json:"approve,omitempty"`
+	Approve bool `protobuf:"varint,9,opt,name=approve,proto3" json:"approve,omitempty"`
+	// Feeders that this and all later orders spare, and those that they need spare no more. That is saved first, and stands even if the order then fails.
+	Except        []string `protobuf:"bytes,10,rep,name=except,proto3" json:"except,omitempty"`
+	Include       []string `protobuf:"bytes,11,rep,name=include,proto3" json:"include,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +294,20 @@ func (x *OrderRequest) GetApprove() bool {
 	return false
 }
 
+func (x *OrderRequest) GetExcept() []string {
+	if x != nil {
+		return x.Except
+	}
+	return nil
+}
+
+func (x *OrderRequest) GetInclude() []string {
+	if x != nil {
+		return x.Include
+	}
+	return nil
+}
+
 type isOrderRequest_Give interface {
 	isOrderRequest_Give()
 }
@@ -268,7 +352,9 @@ type OrderResponse struct {
 	StageMw float64 `protobuf:"fixed64,13,opt,name=stage_mw,json=stageMw,proto3" json:"stage_mw,omitempty"`
 	StageS  uint32  `protobuf:"varint,14,opt,name=stage_s,json=stageS,proto3" json:"stage_s,omitempty"`
 	// Tells this order from all others. SheddingView has it for as long as the order stands.
-	OrderId       int64 `protobuf:"varint,15,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	OrderId int64 `protobuf:"varint,15,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	// All that are spared once it is given.
+	Spared        []*FeederView `protobuf:"bytes,16,rep,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +494,206 @@ func (x *OrderResponse) GetOrderId() int64 {
 	return 0
 }
 
+func (x *OrderResponse) GetSpared() []*FeederView {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
+type DirectRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	Action    DirectRequest_Action   `protobuf:"varint,2,opt,name=action,proto3,enum=qmesh.v1.DirectRequest_Action" json:"action,omitempty"`
+	// The one to open or close.
+	Feeder        string `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectRequest) Reset() {
+	*x = DirectRequest{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectRequest) ProtoMessage() {}
+
+func (x *DirectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectRequest.ProtoReflect.Descriptor instead.
+func (*DirectRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DirectRequest) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
+func (x *DirectRequest) GetAction() DirectRequest_Action {
+	if x != nil {
+		return x.Action
+	}
+	return DirectRequest_ACTION_UNSPECIFIED
+}
+
+func (x *DirectRequest) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+type DirectResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the directive was saved.
+	Slot uint64 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	// It has taken effect, and every gateway that it is for has said so. For a breaker that is the word of its contact.
+	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	// How many gateways have confirmed it, and which have not.
+	Confirmed   uint32   `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Unconfirmed []string `protobuf:"bytes,4,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// What else its giver should know, such as why it is not done.
+	Notes         []string `protobuf:"bytes,5,rep,name=notes,proto3" json:"notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectResponse) Reset() {
+	*x = DirectResponse{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectResponse) ProtoMessage() {}
+
+func (x *DirectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectResponse.ProtoReflect.Descriptor instead.
+func (*DirectResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DirectResponse) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *DirectResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *DirectResponse) GetConfirmed() uint32 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *DirectResponse) GetUnconfirmed() []string {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
+func (x *DirectResponse) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+type StandDown struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dispatcher    string                 `protobuf:"bytes,1,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
+	Given         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=given,proto3" json:"given,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandDown) Reset() {
+	*x = StandDown{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandDown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandDown) ProtoMessage() {}
+
+func (x *StandDown) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandDown.ProtoReflect.Descriptor instead.
+func (*StandDown) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StandDown) GetDispatcher() string {
+	if x != nil {
+		return x.Dispatcher
+	}
+	return ""
+}
+
+func (x *StandDown) GetGiven() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Given
+	}
+	return nil
+}
+
 type FeederView struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -430,7 +716,7 @@ type FeederView struct {
 
 func (x *FeederView) Reset() {
 	*x = FeederView{}
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[2]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +728,7 @@ func (x *FeederView) String() string {
 func (*FeederView) ProtoMessage() {}
 
 func (x *FeederView) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[2]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +741,7 @@ func (x *FeederView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeederView.ProtoReflect.Descriptor instead.
 func (*FeederView) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{2}
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeederView) GetName() string {
@@ -547,7 +833,7 @@ type SheddingRequest struct {
 
 func (x *SheddingRequest) Reset() {
 	*x = SheddingRequest{}
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[3]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +845,7 @@ func (x *SheddingRequest) String() string {
 func (*SheddingRequest) ProtoMessage() {}
 
 func (x *SheddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[3]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +858,7 @@ func (x *SheddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SheddingRequest.ProtoReflect.Descriptor instead.
 func (*SheddingRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{3}
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SheddingRequest) GetAuthority() string {
@@ -600,7 +886,7 @@ type SheddingResponse struct {
 
 func (x *SheddingResponse) Reset() {
 	*x = SheddingResponse{}
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[4]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +898,7 @@ func (x *SheddingResponse) String() string {
 func (*SheddingResponse) ProtoMessage() {}
 
 func (x *SheddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[4]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +911,7 @@ func (x *SheddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SheddingResponse.ProtoReflect.Descriptor instead.
 func (*SheddingResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SheddingResponse) GetAuthorities() []*SheddingView {
@@ -672,14 +958,20 @@ type SheddingView struct {
 	// The part of off_mw that the order does not need, and that no step is bringing back.
 	ExcessMw float64 `protobuf:"fixed64,17,opt,name=excess_mw,json=excessMw,proto3" json:"excess_mw,omitempty"`
 	// The order has not lapsed, but its next step is overdue, so nothing rotates.
-	Stalled       bool `protobuf:"varint,18,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,18,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// What needs a person, though it is no trouble of the standing order.
+	Reminders []string `protobuf:"bytes,19,rep,name=reminders,proto3" json:"reminders,omitempty"`
+	// While there is one, no gateway that has heard it closes anything.
+	StandDowns []*StandDown `protobuf:"bytes,20,rep,name=stand_downs,json=standDowns,proto3" json:"stand_downs,omitempty"`
+	// A stand-down has ended the order, so nothing more is switched until a dispatcher orders again.
+	Halted        bool `protobuf:"varint,21,opt,name=halted,proto3" json:"halted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SheddingView) Reset() {
 	*x = SheddingView{}
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[5]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +983,7 @@ func (x *SheddingView) String() string {
 func (*SheddingView) ProtoMessage() {}
 
 func (x *SheddingView) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[5]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +996,7 @@ func (x *SheddingView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SheddingView.ProtoReflect.Descriptor instead.
 func (*SheddingView) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SheddingView) GetAuthority() string {
@@ -833,6 +1125,294 @@ func (x *SheddingView) GetStalled() bool {
 	return false
 }
 
+func (x *SheddingView) GetReminders() []string {
+	if x != nil {
+		return x.Reminders
+	}
+	return nil
+}
+
+func (x *SheddingView) GetStandDowns() []*StandDown {
+	if x != nil {
+		return x.StandDowns
+	}
+	return nil
+}
+
+func (x *SheddingView) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
+}
+
+type AcknowledgeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Authority     string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	Feeders       []string               `protobuf:"bytes,2,rep,name=feeders,proto3" json:"feeders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeRequest) Reset() {
+	*x = AcknowledgeRequest{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeRequest) ProtoMessage() {}
+
+func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
+func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AcknowledgeRequest) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
+func (x *AcknowledgeRequest) GetFeeders() []string {
+	if x != nil {
+		return x.Feeders
+	}
+	return nil
+}
+
+type AcknowledgeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeResponse) Reset() {
+	*x = AcknowledgeResponse{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeResponse) ProtoMessage() {}
+
+func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
+func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{10}
+}
+
+type ReportsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportsRequest) Reset() {
+	*x = ReportsRequest{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportsRequest) ProtoMessage() {}
+
+func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
+func (*ReportsRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{11}
+}
+
+type ReportsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The agent that has sent it.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// See spec/report.md.
+	Report        []byte `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportsResponse) Reset() {
+	*x = ReportsResponse{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportsResponse) ProtoMessage() {}
+
+func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportsResponse.ProtoReflect.Descriptor instead.
+func (*ReportsResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReportsResponse) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ReportsResponse) GetReport() []byte {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+type SignWordRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The word's SHA-256.
+	Claim         []byte `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignWordRequest) Reset() {
+	*x = SignWordRequest{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignWordRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignWordRequest) ProtoMessage() {}
+
+func (x *SignWordRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignWordRequest.ProtoReflect.Descriptor instead.
+func (*SignWordRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SignWordRequest) GetClaim() []byte {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+type SignWordResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signature     []byte                 `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignWordResponse) Reset() {
+	*x = SignWordResponse{}
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignWordResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignWordResponse) ProtoMessage() {}
+
+func (x *SignWordResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignWordResponse.ProtoReflect.Descriptor instead.
+func (*SignWordResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SignWordResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type OutagesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -844,7 +1424,7 @@ type OutagesRequest struct {
 
 func (x *OutagesRequest) Reset() {
 	*x = OutagesRequest{}
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[6]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1436,7 @@ func (x *OutagesRequest) String() string {
 func (*OutagesRequest) ProtoMessage() {}
 
 func (x *OutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[6]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1449,7 @@ func (x *OutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutagesRequest.ProtoReflect.Descriptor instead.
 func (*OutagesRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutagesRequest) GetAuthority() string {
@@ -895,7 +1475,7 @@ type OutagesResponse struct {
 
 func (x *OutagesResponse) Reset() {
 	*x = OutagesResponse{}
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[7]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1487,7 @@ func (x *OutagesResponse) String() string {
 func (*OutagesResponse) ProtoMessage() {}
 
 func (x *OutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[7]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1500,7 @@ func (x *OutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutagesResponse.ProtoReflect.Descriptor instead.
 func (*OutagesResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutagesResponse) GetOutages() []*Outage {
@@ -952,7 +1532,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[8]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1544,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_dispatch_proto_msgTypes[8]
+	mi := &file_qmesh_v1_dispatch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1557,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_qmesh_v1_dispatch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outage) GetFeeder() string {
@@ -1054,7 +1634,7 @@ var File_qmesh_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x17qmesh/v1/dispatch.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x87\x02\n" +
+	"\x17qmesh/v1/dispatch.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb9\x02\n" +
 	"\fOrderRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x13\n" +
 	"\x02mw\x18\x02 \x01(\x01H\x01R\x02mw\x88\x01\x01\x12\x19\n" +
@@ -1064,9 +1644,12 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\astage_s\x18\x06 \x01(\rR\x06stageS\x12\x1a\n" +
 	"\aconfirm\x18\a \x01(\tH\x00R\aconfirm\x12\x18\n" +
 	"\x06unseen\x18\b \x01(\bH\x00R\x06unseen\x12\x18\n" +
-	"\aapprove\x18\t \x01(\bR\aapproveB\x06\n" +
+	"\aapprove\x18\t \x01(\bR\aapprove\x12\x16\n" +
+	"\x06except\x18\n" +
+	" \x03(\tR\x06except\x12\x18\n" +
+	"\ainclude\x18\v \x03(\tR\aincludeB\x06\n" +
 	"\x04giveB\x05\n" +
-	"\x03_mw\"\xe9\x03\n" +
+	"\x03_mw\"\x97\x04\n" +
 	"\rOrderResponse\x12(\n" +
 	"\x04open\x18\x01 \x03(\v2\x14.qmesh.v1.FeederViewR\x04open\x12(\n" +
 	"\x04keep\x18\x02 \x03(\v2\x14.qmesh.v1.FeederViewR\x04keep\x12.\n" +
@@ -1085,7 +1668,29 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\x05asker\x18\f \x01(\tR\x05asker\x12\x19\n" +
 	"\bstage_mw\x18\r \x01(\x01R\astageMw\x12\x17\n" +
 	"\astage_s\x18\x0e \x01(\rR\x06stageS\x12\x19\n" +
-	"\border_id\x18\x0f \x01(\x03R\aorderId\"\x8b\x04\n" +
+	"\border_id\x18\x0f \x01(\x03R\aorderId\x12,\n" +
+	"\x06spared\x18\x10 \x03(\v2\x14.qmesh.v1.FeederViewR\x06spared\"\xec\x01\n" +
+	"\rDirectRequest\x12\x1c\n" +
+	"\tauthority\x18\x01 \x01(\tR\tauthority\x126\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x1e.qmesh.v1.DirectRequest.ActionR\x06action\x12\x16\n" +
+	"\x06feeder\x18\x03 \x01(\tR\x06feeder\"m\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11ACTION_STAND_DOWN\x10\x01\x12\x11\n" +
+	"\rACTION_RESUME\x10\x02\x12\x0f\n" +
+	"\vACTION_OPEN\x10\x03\x12\x10\n" +
+	"\fACTION_CLOSE\x10\x04\"\x8e\x01\n" +
+	"\x0eDirectResponse\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\rR\tconfirmed\x12 \n" +
+	"\vunconfirmed\x18\x04 \x03(\tR\vunconfirmed\x12\x14\n" +
+	"\x05notes\x18\x05 \x03(\tR\x05notes\"]\n" +
+	"\tStandDown\x12\x1e\n" +
+	"\n" +
+	"dispatcher\x18\x01 \x01(\tR\n" +
+	"dispatcher\x120\n" +
+	"\x05given\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05given\"\xaf\x04\n" +
 	"\n" +
 	"FeederView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -1102,7 +1707,7 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\x06number\x18\n" +
 	" \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
-	"watch_only\x18\v \x01(\bR\twatchOnly\"\xb7\x01\n" +
+	"watch_only\x18\v \x01(\bR\twatchOnly\"\xdb\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTATE_ON\x10\x01\x12\x11\n" +
@@ -1112,13 +1717,16 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\x14STATE_FAILED_TO_OPEN\x10\x05\x12\x19\n" +
 	"\x15STATE_FAILED_TO_CLOSE\x10\x06\x12\x10\n" +
 	"\fSTATE_SILENT\x10\a\x12\r\n" +
-	"\tSTATE_OUT\x10\b\"A\n" +
+	"\tSTATE_OUT\x10\b\x12\x10\n" +
+	"\fSTATE_SPARED\x10\t\x12\x10\n" +
+	"\fSTATE_OPENED\x10\n" +
+	"\"A\n" +
 	"\x0fSheddingRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"j\n" +
 	"\x10SheddingResponse\x128\n" +
 	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\x12\x1c\n" +
-	"\telsewhere\x18\x02 \x03(\tR\telsewhere\"\xa5\x04\n" +
+	"\telsewhere\x18\x02 \x03(\tR\telsewhere\"\x91\x05\n" +
 	"\fSheddingView\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1d\n" +
 	"\n" +
@@ -1142,7 +1750,23 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\border_id\x18\x0f \x01(\x03R\aorderId\x12\x1b\n" +
 	"\tunseen_mw\x18\x10 \x01(\x01R\bunseenMw\x12\x1b\n" +
 	"\texcess_mw\x18\x11 \x01(\x01R\bexcessMw\x12\x18\n" +
-	"\astalled\x18\x12 \x01(\bR\astalled\"`\n" +
+	"\astalled\x18\x12 \x01(\bR\astalled\x12\x1c\n" +
+	"\treminders\x18\x13 \x03(\tR\treminders\x124\n" +
+	"\vstand_downs\x18\x14 \x03(\v2\x13.qmesh.v1.StandDownR\n" +
+	"standDowns\x12\x16\n" +
+	"\x06halted\x18\x15 \x01(\bR\x06halted\"L\n" +
+	"\x12AcknowledgeRequest\x12\x1c\n" +
+	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x18\n" +
+	"\afeeders\x18\x02 \x03(\tR\afeeders\"\x15\n" +
+	"\x13AcknowledgeResponse\"\x10\n" +
+	"\x0eReportsRequest\"=\n" +
+	"\x0fReportsResponse\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x16\n" +
+	"\x06report\x18\x02 \x01(\fR\x06report\"'\n" +
+	"\x0fSignWordRequest\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\fR\x05claim\"0\n" +
+	"\x10SignWordResponse\x12\x1c\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"`\n" +
 	"\x0eOutagesRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"=\n" +
@@ -1163,11 +1787,15 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"watch_only\x18\t \x01(\bR\twatchOnly\x12\x1d\n" +
 	"\n" +
 	"end_unseen\x18\n" +
-	" \x01(\bR\tendUnseen2\xce\x01\n" +
+	" \x01(\bR\tendUnseen2\xdc\x03\n" +
 	"\x0fDispatchService\x128\n" +
-	"\x05Order\x12\x16.qmesh.v1.OrderRequest\x1a\x17.qmesh.v1.OrderResponse\x12A\n" +
+	"\x05Order\x12\x16.qmesh.v1.OrderRequest\x1a\x17.qmesh.v1.OrderResponse\x12;\n" +
+	"\x06Direct\x12\x17.qmesh.v1.DirectRequest\x1a\x18.qmesh.v1.DirectResponse\x12A\n" +
 	"\bShedding\x12\x19.qmesh.v1.SheddingRequest\x1a\x1a.qmesh.v1.SheddingResponse\x12>\n" +
-	"\aOutages\x12\x18.qmesh.v1.OutagesRequest\x1a\x19.qmesh.v1.OutagesResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
+	"\aOutages\x12\x18.qmesh.v1.OutagesRequest\x1a\x19.qmesh.v1.OutagesResponse\x12J\n" +
+	"\vAcknowledge\x12\x1c.qmesh.v1.AcknowledgeRequest\x1a\x1d.qmesh.v1.AcknowledgeResponse\x12@\n" +
+	"\aReports\x12\x18.qmesh.v1.ReportsRequest\x1a\x19.qmesh.v1.ReportsResponse0\x01\x12A\n" +
+	"\bSignWord\x12\x19.qmesh.v1.SignWordRequest\x1a\x1a.qmesh.v1.SignWordResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
 var (
 	file_qmesh_v1_dispatch_proto_rawDescOnce sync.Once
@@ -1181,46 +1809,68 @@ func file_qmesh_v1_dispatch_proto_rawDescGZIP() []byte {
 	return file_qmesh_v1_dispatch_proto_rawDescData
 }
 
-var file_qmesh_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qmesh_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_qmesh_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_qmesh_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qmesh_v1_dispatch_proto_goTypes = []any{
-	(FeederView_State)(0),         // 0: qmesh.v1.FeederView.State
-	(*OrderRequest)(nil),          // 1: qmesh.v1.OrderRequest
-	(*OrderResponse)(nil),         // 2: qmesh.v1.OrderResponse
-	(*FeederView)(nil),            // 3: qmesh.v1.FeederView
-	(*SheddingRequest)(nil),       // 4: qmesh.v1.SheddingRequest
-	(*SheddingResponse)(nil),      // 5: qmesh.v1.SheddingResponse
-	(*SheddingView)(nil),          // 6: qmesh.v1.SheddingView
-	(*OutagesRequest)(nil),        // 7: qmesh.v1.OutagesRequest
-	(*OutagesResponse)(nil),       // 8: qmesh.v1.OutagesResponse
-	(*Outage)(nil),                // 9: qmesh.v1.Outage
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(DirectRequest_Action)(0),     // 0: qmesh.v1.DirectRequest.Action
+	(FeederView_State)(0),         // 1: qmesh.v1.FeederView.State
+	(*OrderRequest)(nil),          // 2: qmesh.v1.OrderRequest
+	(*OrderResponse)(nil),         // 3: qmesh.v1.OrderResponse
+	(*DirectRequest)(nil),         // 4: qmesh.v1.DirectRequest
+	(*DirectResponse)(nil),        // 5: qmesh.v1.DirectResponse
+	(*StandDown)(nil),             // 6: qmesh.v1.StandDown
+	(*FeederView)(nil),            // 7: qmesh.v1.FeederView
+	(*SheddingRequest)(nil),       // 8: qmesh.v1.SheddingRequest
+	(*SheddingResponse)(nil),      // 9: qmesh.v1.SheddingResponse
+	(*SheddingView)(nil),          // 10: qmesh.v1.SheddingView
+	(*AcknowledgeRequest)(nil),    // 11: qmesh.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),   // 12: qmesh.v1.AcknowledgeResponse
+	(*ReportsRequest)(nil),        // 13: qmesh.v1.ReportsRequest
+	(*ReportsResponse)(nil),       // 14: qmesh.v1.ReportsResponse
+	(*SignWordRequest)(nil),       // 15: qmesh.v1.SignWordRequest
+	(*SignWordResponse)(nil),      // 16: qmesh.v1.SignWordResponse
+	(*OutagesRequest)(nil),        // 17: qmesh.v1.OutagesRequest
+	(*OutagesResponse)(nil),       // 18: qmesh.v1.OutagesResponse
+	(*Outage)(nil),                // 19: qmesh.v1.Outage
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
 }
 var file_qmesh_v1_dispatch_proto_depIdxs = []int32{
-	3,  // 0: qmesh.v1.OrderResponse.open:type_name -> qmesh.v1.FeederView
-	3,  // 1: qmesh.v1.OrderResponse.keep:type_name -> qmesh.v1.FeederView
-	3,  // 2: qmesh.v1.OrderResponse.restore:type_name -> qmesh.v1.FeederView
-	3,  // 3: qmesh.v1.OrderResponse.waiting:type_name -> qmesh.v1.FeederView
-	0,  // 4: qmesh.v1.FeederView.state:type_name -> qmesh.v1.FeederView.State
-	10, // 5: qmesh.v1.FeederView.off_since:type_name -> google.protobuf.Timestamp
-	6,  // 6: qmesh.v1.SheddingResponse.authorities:type_name -> qmesh.v1.SheddingView
-	10, // 7: qmesh.v1.SheddingView.given:type_name -> google.protobuf.Timestamp
-	3,  // 8: qmesh.v1.SheddingView.feeders:type_name -> qmesh.v1.FeederView
-	10, // 9: qmesh.v1.OutagesRequest.since:type_name -> google.protobuf.Timestamp
-	9,  // 10: qmesh.v1.OutagesResponse.outages:type_name -> qmesh.v1.Outage
-	10, // 11: qmesh.v1.Outage.off:type_name -> google.protobuf.Timestamp
-	10, // 12: qmesh.v1.Outage.on:type_name -> google.protobuf.Timestamp
-	1,  // 13: qmesh.v1.DispatchService.Order:input_type -> qmesh.v1.OrderRequest
-	4,  // 14: qmesh.v1.DispatchService.Shedding:input_type -> qmesh.v1.SheddingRequest
-	7,  // 15: qmesh.v1.DispatchService.Outages:input_type -> qmesh.v1.OutagesRequest
-	2,  // 16: qmesh.v1.DispatchService.Order:output_type -> qmesh.v1.OrderResponse
-	5,  // 17: qmesh.v1.DispatchService.Shedding:output_type -> qmesh.v1.SheddingResponse
-	8,  // 18: qmesh.v1.DispatchService.Outages:output_type -> qmesh.v1.OutagesResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 0: qmesh.v1.OrderResponse.open:type_name -> qmesh.v1.FeederView
+	7,  // 1: qmesh.v1.OrderResponse.keep:type_name -> qmesh.v1.FeederView
+	7,  // 2: qmesh.v1.OrderResponse.restore:type_name -> qmesh.v1.FeederView
+	7,  // 3: qmesh.v1.OrderResponse.waiting:type_name -> qmesh.v1.FeederView
+	7,  // 4: qmesh.v1.OrderResponse.spared:type_name -> qmesh.v1.FeederView
+	0,  // 5: qmesh.v1.DirectRequest.action:type_name -> qmesh.v1.DirectRequest.Action
+	20, // 6: qmesh.v1.StandDown.given:type_name -> google.protobuf.Timestamp
+	1,  // 7: qmesh.v1.FeederView.state:type_name -> qmesh.v1.FeederView.State
+	20, // 8: qmesh.v1.FeederView.off_since:type_name -> google.protobuf.Timestamp
+	10, // 9: qmesh.v1.SheddingResponse.authorities:type_name -> qmesh.v1.SheddingView
+	20, // 10: qmesh.v1.SheddingView.given:type_name -> google.protobuf.Timestamp
+	7,  // 11: qmesh.v1.SheddingView.feeders:type_name -> qmesh.v1.FeederView
+	6,  // 12: qmesh.v1.SheddingView.stand_downs:type_name -> qmesh.v1.StandDown
+	20, // 13: qmesh.v1.OutagesRequest.since:type_name -> google.protobuf.Timestamp
+	19, // 14: qmesh.v1.OutagesResponse.outages:type_name -> qmesh.v1.Outage
+	20, // 15: qmesh.v1.Outage.off:type_name -> google.protobuf.Timestamp
+	20, // 16: qmesh.v1.Outage.on:type_name -> google.protobuf.Timestamp
+	2,  // 17: qmesh.v1.DispatchService.Order:input_type -> qmesh.v1.OrderRequest
+	4,  // 18: qmesh.v1.DispatchService.Direct:input_type -> qmesh.v1.DirectRequest
+	8,  // 19: qmesh.v1.DispatchService.Shedding:input_type -> qmesh.v1.SheddingRequest
+	17, // 20: qmesh.v1.DispatchService.Outages:input_type -> qmesh.v1.OutagesRequest
+	11, // 21: qmesh.v1.DispatchService.Acknowledge:input_type -> qmesh.v1.AcknowledgeRequest
+	13, // 22: qmesh.v1.DispatchService.Reports:input_type -> qmesh.v1.ReportsRequest
+	15, // 23: qmesh.v1.DispatchService.SignWord:input_type -> qmesh.v1.SignWordRequest
+	3,  // 24: qmesh.v1.DispatchService.Order:output_type -> qmesh.v1.OrderResponse
+	5,  // 25: qmesh.v1.DispatchService.Direct:output_type -> qmesh.v1.DirectResponse
+	9,  // 26: qmesh.v1.DispatchService.Shedding:output_type -> qmesh.v1.SheddingResponse
+	18, // 27: qmesh.v1.DispatchService.Outages:output_type -> qmesh.v1.OutagesResponse
+	12, // 28: qmesh.v1.DispatchService.Acknowledge:output_type -> qmesh.v1.AcknowledgeResponse
+	14, // 29: qmesh.v1.DispatchService.Reports:output_type -> qmesh.v1.ReportsResponse
+	16, // 30: qmesh.v1.DispatchService.SignWord:output_type -> qmesh.v1.SignWordResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_dispatch_proto_init() }
@@ -1237,8 +1887,8 @@ func file_qmesh_v1_dispatch_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_dispatch_proto_rawDesc), len(file_qmesh_v1_dispatch_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   9,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

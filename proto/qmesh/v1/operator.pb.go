@@ -74,6 +74,67 @@ func (Basis) EnumDescriptor() ([]byte, []int) {
 	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{0}
 }
 
+// Suspicion says how well founded a suspicion is, by the word of those who report it.
+type Suspicion int32
+
+const (
+	// Nobody has reported the host for a day.
+	Suspicion_SUSPICION_UNSPECIFIED Suspicion = 0
+	// Nothing has been seen for ten minutes.
+	Suspicion_SUSPICION_ENDED Suspicion = 1
+	// One mishap, which a stall or a reset link would explain too.
+	Suspicion_SUSPICION_ONCE Suspicion = 2
+	// Separate mishaps, or one failed test.
+	Suspicion_SUSPICION_REPEATED Suspicion = 3
+	// Two failed tests, a lasting stream of junk or floods, or a false signature share.
+	Suspicion_SUSPICION_CONFIRMED Suspicion = 4
+)
+
+// Enum value maps for Suspicion.
+var (
+	Suspicion_name = map[int32]string{
+		0: "SUSPICION_UNSPECIFIED",
+		1: "SUSPICION_ENDED",
+		2: "SUSPICION_ONCE",
+		3: "SUSPICION_REPEATED",
+		4: "SUSPICION_CONFIRMED",
+	}
+	Suspicion_value = map[string]int32{
+		"SUSPICION_UNSPECIFIED": 0,
+		"SUSPICION_ENDED":       1,
+		"SUSPICION_ONCE":        2,
+		"SUSPICION_REPEATED":    3,
+		"SUSPICION_CONFIRMED":   4,
+	}
+)
+
+func (x Suspicion) Enum() *Suspicion {
+	p := new(Suspicion)
+	*p = x
+	return p
+}
+
+func (x Suspicion) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Suspicion) Descriptor() protoreflect.EnumDescriptor {
+	return file_qmesh_v1_operator_proto_enumTypes[1].Descriptor()
+}
+
+func (Suspicion) Type() protoreflect.EnumType {
+	return &file_qmesh_v1_operator_proto_enumTypes[1]
+}
+
+func (x Suspicion) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Suspicion.Descriptor instead.
+func (Suspicion) EnumDescriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{1}
+}
+
 type Incident_Kind int32
 
 const (
@@ -110,11 +171,11 @@ func (x Incident_Kind) String() string {
 }
 
 func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_qmesh_v1_operator_proto_enumTypes[1].Descriptor()
+	return file_qmesh_v1_operator_proto_enumTypes[2].Descriptor()
 }
 
 func (Incident_Kind) Type() protoreflect.EnumType {
-	return &file_qmesh_v1_operator_proto_enumTypes[1]
+	return &file_qmesh_v1_operator_proto_enumTypes[2]
 }
 
 func (x Incident_Kind) Number() protoreflect.EnumNumber {
@@ -132,7 +193,7 @@ const (
 	HostView_STATE_UNSPECIFIED HostView_State = 0
 	// Nothing is known against the host, and its neighbours have not reported it lost.
 	HostView_STATE_OK HostView_State = 1
-	// Paths avoid it when they can. It keeps its vote.
+	// A suspicion of it is repeated or confirmed. It keeps its vote.
 	HostView_STATE_SUSPECT HostView_State = 2
 	// Its key has run twice at once. It counts once.
 	HostView_STATE_TWIN HostView_State = 3
@@ -148,33 +209,37 @@ const (
 	HostView_STATE_CUT_OFF HostView_State = 8
 	// It is running, and says that it cannot vote.
 	HostView_STATE_CANNOT_VOTE HostView_State = 9
+	// It is running, and says that some of its voting agents are not.
+	HostView_STATE_AGENTS_SILENT HostView_State = 10
 )
 
 // Enum value maps for HostView_State.
 var (
 	HostView_State_name = map[int32]string{
-		0: "STATE_UNSPECIFIED",
-		1: "STATE_OK",
-		2: "STATE_SUSPECT",
-		3: "STATE_TWIN",
-		4: "STATE_CONFINED",
-		5: "STATE_REMOVED",
-		6: "STATE_RETIRED",
-		7: "STATE_DOWN",
-		8: "STATE_CUT_OFF",
-		9: "STATE_CANNOT_VOTE",
+		0:  "STATE_UNSPECIFIED",
+		1:  "STATE_OK",
+		2:  "STATE_SUSPECT",
+		3:  "STATE_TWIN",
+		4:  "STATE_CONFINED",
+		5:  "STATE_REMOVED",
+		6:  "STATE_RETIRED",
+		7:  "STATE_DOWN",
+		8:  "STATE_CUT_OFF",
+		9:  "STATE_CANNOT_VOTE",
+		10: "STATE_AGENTS_SILENT",
 	}
 	HostView_State_value = map[string]int32{
-		"STATE_UNSPECIFIED": 0,
-		"STATE_OK":          1,
-		"STATE_SUSPECT":     2,
-		"STATE_TWIN":        3,
-		"STATE_CONFINED":    4,
-		"STATE_REMOVED":     5,
-		"STATE_RETIRED":     6,
-		"STATE_DOWN":        7,
-		"STATE_CUT_OFF":     8,
-		"STATE_CANNOT_VOTE": 9,
+		"STATE_UNSPECIFIED":   0,
+		"STATE_OK":            1,
+		"STATE_SUSPECT":       2,
+		"STATE_TWIN":          3,
+		"STATE_CONFINED":      4,
+		"STATE_REMOVED":       5,
+		"STATE_RETIRED":       6,
+		"STATE_DOWN":          7,
+		"STATE_CUT_OFF":       8,
+		"STATE_CANNOT_VOTE":   9,
+		"STATE_AGENTS_SILENT": 10,
 	}
 )
 
@@ -189,11 +254,11 @@ func (x HostView_State) String() string {
 }
 
 func (HostView_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_qmesh_v1_operator_proto_enumTypes[2].Descriptor()
+	return file_qmesh_v1_operator_proto_enumTypes[3].Descriptor()
 }
 
 func (HostView_State) Type() protoreflect.EnumType {
-	return &file_qmesh_v1_operator_proto_enumTypes[2]
+	return &file_qmesh_v1_operator_proto_enumTypes[3]
 }
 
 func (x HostView_State) Number() protoreflect.EnumNumber {
@@ -415,7 +480,9 @@ func (x *CountersResponse) GetAuditCpuNs() uint64 {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many of each authority's latest results to include, up to 100. 0 means 10.
-	Rounds        uint32 `protobuf:"varint,1,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	Rounds uint32 `protobuf:"varint,1,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	// Ask no other host. The answer may then lack the rounds, silent agents and suspects of other regions. It is for programs that run on many hosts.
+	Near          bool `protobuf:"varint,2,opt,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +524,13 @@ func (x *StatusRequest) GetRounds() uint32 {
 	return 0
 }
 
+func (x *StatusRequest) GetNear() bool {
+	if x != nil {
+		return x.Near
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -480,10 +554,16 @@ type StatusResponse struct {
 	LinksDown []*Link `protobuf:"bytes,14,rep,name=links_down,json=linksDown,proto3" json:"links_down,omitempty"`
 	// How long this host's disk lasts at the present rate. Absent while what it holds is not growing.
 	DiskDaysLeft *float64 `protobuf:"fixed64,15,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
-	// No suspect is named, since a start or an outage would explain what was lately lost.
+	// There may be suspects that are not named, since this host is not informed, or is out of touch.
 	SuspectsUnknown bool `protobuf:"varint,16,opt,name=suspects_unknown,json=suspectsUnknown,proto3" json:"suspects_unknown,omitempty"`
 	// It hears a neighbour, has caught up, and has run for long enough to know which hosts are out of reach.
-	Informed      bool `protobuf:"varint,17,opt,name=informed,proto3" json:"informed,omitempty"`
+	Informed bool `protobuf:"varint,17,opt,name=informed,proto3" json:"informed,omitempty"`
+	// It may lack other hosts' reports all the same: it hears nothing from some authority's hosts, reaches less than half of the mesh, or was cut off a moment ago.
+	OutOfTouch bool `protobuf:"varint,18,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
+	// The suspects of the last day, in rank, without their reports and impacts.
+	Suspects []*SuspectView `protobuf:"bytes,19,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// The hosts that the manifest has routes go round.
+	Avoided       []string `protobuf:"bytes,20,rep,name=avoided,proto3" json:"avoided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +715,27 @@ func (x *StatusResponse) GetInformed() bool {
 		return x.Informed
 	}
 	return false
+}
+
+func (x *StatusResponse) GetOutOfTouch() bool {
+	if x != nil {
+		return x.OutOfTouch
+	}
+	return false
+}
+
+func (x *StatusResponse) GetSuspects() []*SuspectView {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetAvoided() []string {
+	if x != nil {
+		return x.Avoided
+	}
+	return nil
 }
 
 type AuthorityView struct {
@@ -1049,7 +1150,9 @@ type HostsRequest struct {
 	// Leave out the hosts whose state is OK.
 	TroubledOnly bool `protobuf:"varint,2,opt,name=troubled_only,json=troubledOnly,proto3" json:"troubled_only,omitempty"`
 	// Ask the hosts which releases they run and have staged. That takes up to a few seconds, and the answers serve again for up to half a minute.
-	Releases      bool `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
+	Releases bool `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
+	// As in StatusRequest.
+	Near          bool `protobuf:"varint,4,opt,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,6 +1204,13 @@ func (x *HostsRequest) GetTroubledOnly() bool {
 func (x *HostsRequest) GetReleases() bool {
 	if x != nil {
 		return x.Releases
+	}
+	return false
+}
+
+func (x *HostsRequest) GetNear() bool {
+	if x != nil {
+		return x.Near
 	}
 	return false
 }
@@ -1472,6 +1582,609 @@ func (x *Binary) GetSha256() string {
 	return ""
 }
 
+type SuspectsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only these hosts, each with its impact, suspect or not; at most 8. With none, all suspects: the first has its impact, and so have the next two if they need attention.
+	Hosts         []string `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectsRequest) Reset() {
+	*x = SuspectsRequest{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectsRequest) ProtoMessage() {}
+
+func (x *SuspectsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectsRequest.ProtoReflect.Descriptor instead.
+func (*SuspectsRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SuspectsRequest) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type SuspectsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Taken *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=taken,proto3" json:"taken,omitempty"`
+	// Those whose suspicion has not ended come first, and then the best attested. The rank is no verdict.
+	Suspects []*SuspectView `protobuf:"bytes,3,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// The hosts that name more than eight others.
+	Accusers []*Accuser `protobuf:"bytes,4,rep,name=accusers,proto3" json:"accusers,omitempty"`
+	// The hosts that could not be asked, since they are down or cut off. What they have said before is kept.
+	Unheard []string `protobuf:"bytes,5,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	// Why this host may lack other hosts' reports all the same, or empty.
+	Doubt         string `protobuf:"bytes,6,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectsResponse) Reset() {
+	*x = SuspectsResponse{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectsResponse) ProtoMessage() {}
+
+func (x *SuspectsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectsResponse.ProtoReflect.Descriptor instead.
+func (*SuspectsResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SuspectsResponse) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *SuspectsResponse) GetTaken() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *SuspectsResponse) GetSuspects() []*SuspectView {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *SuspectsResponse) GetAccusers() []*Accuser {
+	if x != nil {
+		return x.Accusers
+	}
+	return nil
+}
+
+func (x *SuspectsResponse) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *SuspectsResponse) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
+}
+
+type SuspectView struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Suspicion Suspicion              `protobuf:"varint,2,opt,name=suspicion,proto3,enum=qmesh.v1.Suspicion" json:"suspicion,omitempty"`
+	State     HostView_State         `protobuf:"varint,3,opt,name=state,proto3,enum=qmesh.v1.HostView_State" json:"state,omitempty"`
+	First     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first,proto3" json:"first,omitempty"`
+	Last      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
+	// The hosts that the evidence cannot tell it from.
+	Alike []string `protobuf:"bytes,6,rep,name=alike,proto3" json:"alike,omitempty"`
+	// How many hosts report it.
+	Reporters uint32 `protobuf:"varint,7,opt,name=reporters,proto3" json:"reporters,omitempty"`
+	// One for each of those, the weightiest first.
+	Reports []*SuspectReport `protobuf:"bytes,8,rep,name=reports,proto3" json:"reports,omitempty"`
+	// The manifest has routes go round it.
+	Avoided       bool    `protobuf:"varint,9,opt,name=avoided,proto3" json:"avoided,omitempty"`
+	Impact        *Impact `protobuf:"bytes,10,opt,name=impact,proto3" json:"impact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectView) Reset() {
+	*x = SuspectView{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectView) ProtoMessage() {}
+
+func (x *SuspectView) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectView.ProtoReflect.Descriptor instead.
+func (*SuspectView) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SuspectView) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SuspectView) GetSuspicion() Suspicion {
+	if x != nil {
+		return x.Suspicion
+	}
+	return Suspicion_SUSPICION_UNSPECIFIED
+}
+
+func (x *SuspectView) GetState() HostView_State {
+	if x != nil {
+		return x.State
+	}
+	return HostView_STATE_UNSPECIFIED
+}
+
+func (x *SuspectView) GetFirst() *timestamppb.Timestamp {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *SuspectView) GetLast() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *SuspectView) GetAlike() []string {
+	if x != nil {
+		return x.Alike
+	}
+	return nil
+}
+
+func (x *SuspectView) GetReporters() uint32 {
+	if x != nil {
+		return x.Reporters
+	}
+	return 0
+}
+
+func (x *SuspectView) GetReports() []*SuspectReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *SuspectView) GetAvoided() bool {
+	if x != nil {
+		return x.Avoided
+	}
+	return false
+}
+
+func (x *SuspectView) GetImpact() *Impact {
+	if x != nil {
+		return x.Impact
+	}
+	return nil
+}
+
+// SuspectReport is one host's word on what it saw at first hand.
+type SuspectReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	By        string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Suspicion Suspicion              `protobuf:"varint,2,opt,name=suspicion,proto3,enum=qmesh.v1.Suspicion" json:"suspicion,omitempty"`
+	First     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
+	// In plain words.
+	Saw string `protobuf:"bytes,5,opt,name=saw,proto3" json:"saw,omitempty"`
+	// The same, by lost_replies, lost_packets, late_packets, lost_tests, late_tests, refused_audits, false_shares, floods, junk and excused_losses.
+	Counts map[string]uint32 `protobuf:"bytes,6,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The hosts that would explain the same.
+	Alike         []string `protobuf:"bytes,7,rep,name=alike,proto3" json:"alike,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectReport) Reset() {
+	*x = SuspectReport{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectReport) ProtoMessage() {}
+
+func (x *SuspectReport) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectReport.ProtoReflect.Descriptor instead.
+func (*SuspectReport) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SuspectReport) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *SuspectReport) GetSuspicion() Suspicion {
+	if x != nil {
+		return x.Suspicion
+	}
+	return Suspicion_SUSPICION_UNSPECIFIED
+}
+
+func (x *SuspectReport) GetFirst() *timestamppb.Timestamp {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *SuspectReport) GetLast() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *SuspectReport) GetSaw() string {
+	if x != nil {
+		return x.Saw
+	}
+	return ""
+}
+
+func (x *SuspectReport) GetCounts() map[string]uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *SuspectReport) GetAlike() []string {
+	if x != nil {
+		return x.Alike
+	}
+	return nil
+}
+
+type Accuser struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Accused uint32                 `protobuf:"varint,2,opt,name=accused,proto3" json:"accused,omitempty"`
+	// How many of those are named by no host but such accusers.
+	Alone         uint32 `protobuf:"varint,3,opt,name=alone,proto3" json:"alone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Accuser) Reset() {
+	*x = Accuser{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Accuser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Accuser) ProtoMessage() {}
+
+func (x *Accuser) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Accuser.ProtoReflect.Descriptor instead.
+func (*Accuser) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Accuser) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Accuser) GetAccused() uint32 {
+	if x != nil {
+		return x.Accused
+	}
+	return 0
+}
+
+func (x *Accuser) GetAlone() uint32 {
+	if x != nil {
+		return x.Alone
+	}
+	return 0
+}
+
+// Impact is what doing without a host would do to the mesh as it is now.
+type Impact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why that cannot be told. Then only next is set.
+	Unknown string `protobuf:"bytes,1,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// The running hosts that it alone joins to the largest part of the mesh.
+	CutOff []string `protobuf:"bytes,2,rep,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// The authorities that it votes or may relay for, the worst off first.
+	Authorities   []*AuthorityImpact `protobuf:"bytes,3,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	Next          []*NextStep        `protobuf:"bytes,4,rep,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Impact) Reset() {
+	*x = Impact{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Impact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Impact) ProtoMessage() {}
+
+func (x *Impact) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Impact.ProtoReflect.Descriptor instead.
+func (*Impact) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Impact) GetUnknown() string {
+	if x != nil {
+		return x.Unknown
+	}
+	return ""
+}
+
+func (x *Impact) GetCutOff() []string {
+	if x != nil {
+		return x.CutOff
+	}
+	return nil
+}
+
+func (x *Impact) GetAuthorities() []*AuthorityImpact {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
+func (x *Impact) GetNext() []*NextStep {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type AuthorityImpact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// At least how many more hosts could stop, relays included, or -1 if the authority could not decide: now, with the host stopped, and with it revoked.
+	SpareNow       int32 `protobuf:"varint,2,opt,name=spare_now,json=spareNow,proto3" json:"spare_now,omitempty"`
+	SpareIfStopped int32 `protobuf:"varint,3,opt,name=spare_if_stopped,json=spareIfStopped,proto3" json:"spare_if_stopped,omitempty"`
+	SpareIfRevoked int32 `protobuf:"varint,4,opt,name=spare_if_revoked,json=spareIfRevoked,proto3" json:"spare_if_revoked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AuthorityImpact) Reset() {
+	*x = AuthorityImpact{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityImpact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityImpact) ProtoMessage() {}
+
+func (x *AuthorityImpact) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityImpact.ProtoReflect.Descriptor instead.
+func (*AuthorityImpact) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AuthorityImpact) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AuthorityImpact) GetSpareNow() int32 {
+	if x != nil {
+		return x.SpareNow
+	}
+	return 0
+}
+
+func (x *AuthorityImpact) GetSpareIfStopped() int32 {
+	if x != nil {
+		return x.SpareIfStopped
+	}
+	return 0
+}
+
+func (x *AuthorityImpact) GetSpareIfRevoked() int32 {
+	if x != nil {
+		return x.SpareIfRevoked
+	}
+	return 0
+}
+
+type NextStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Why           string                 `protobuf:"bytes,1,opt,name=why,proto3" json:"why,omitempty"`
+	Command       string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextStep) Reset() {
+	*x = NextStep{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextStep) ProtoMessage() {}
+
+func (x *NextStep) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextStep.ProtoReflect.Descriptor instead.
+func (*NextStep) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *NextStep) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *NextStep) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
 type WhyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With no slot, it may be followed by "/" and the id of a motion that this host holds.
@@ -1484,7 +2197,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +2209,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +2222,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WhyRequest) GetAuthority() string {
@@ -1543,7 +2256,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +2268,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +2281,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WhyResponse) GetResult() *Result {
@@ -1623,7 +2336,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +2348,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +2361,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Finding) GetText() string {
@@ -1681,7 +2394,7 @@ type SeatView struct {
 
 func (x *SeatView) Reset() {
 	*x = SeatView{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +2406,7 @@ func (x *SeatView) String() string {
 func (*SeatView) ProtoMessage() {}
 
 func (x *SeatView) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +2419,7 @@ func (x *SeatView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatView.ProtoReflect.Descriptor instead.
 func (*SeatView) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SeatView) GetAgent() string {
@@ -1754,7 +2467,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +2479,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +2492,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RouteRequest) GetFrom() string {
@@ -1814,7 +2527,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2539,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2552,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RouteResponse) GetPath() []string {
@@ -1886,7 +2599,7 @@ type RoutePath struct {
 
 func (x *RoutePath) Reset() {
 	*x = RoutePath{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[21]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2611,7 @@ func (x *RoutePath) String() string {
 func (*RoutePath) ProtoMessage() {}
 
 func (x *RoutePath) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[21]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2624,7 @@ func (x *RoutePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutePath.ProtoReflect.Descriptor instead.
 func (*RoutePath) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoutePath) GetHosts() []string {
@@ -1934,7 +2647,7 @@ type Avoided struct {
 
 func (x *Avoided) Reset() {
 	*x = Avoided{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[22]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2659,7 @@ func (x *Avoided) String() string {
 func (*Avoided) ProtoMessage() {}
 
 func (x *Avoided) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[22]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2672,7 @@ func (x *Avoided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoided.ProtoReflect.Descriptor instead.
 func (*Avoided) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Avoided) GetHost() string {
@@ -2001,9 +2714,10 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\vaudit_bytes\x18\x04 \x01(\x04R\n" +
 	"auditBytes\x12 \n" +
 	"\faudit_cpu_ns\x18\x05 \x01(\x04R\n" +
-	"auditCpuNs\"'\n" +
+	"auditCpuNs\";\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x01(\rR\x06rounds\"\x82\x05\n" +
+	"\x06rounds\x18\x01 \x01(\rR\x06rounds\x12\x12\n" +
+	"\x04near\x18\x02 \x01(\bR\x04near\"\xf1\x05\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x1a\n" +
@@ -2023,7 +2737,11 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"links_down\x18\x0e \x03(\v2\x0e.qmesh.v1.LinkR\tlinksDown\x12)\n" +
 	"\x0edisk_days_left\x18\x0f \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12)\n" +
 	"\x10suspects_unknown\x18\x10 \x01(\bR\x0fsuspectsUnknown\x12\x1a\n" +
-	"\binformed\x18\x11 \x01(\bR\binformedB\x11\n" +
+	"\binformed\x18\x11 \x01(\bR\binformed\x12 \n" +
+	"\fout_of_touch\x18\x12 \x01(\bR\n" +
+	"outOfTouch\x121\n" +
+	"\bsuspects\x18\x13 \x03(\v2\x15.qmesh.v1.SuspectViewR\bsuspects\x12\x18\n" +
+	"\aavoided\x18\x14 \x03(\tR\aavoidedB\x11\n" +
 	"\x0f_disk_days_left\"\xbd\x05\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2071,11 +2789,12 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\x0eKIND_NOT_SAVED\x10\x01\x12\x12\n" +
 	"\x0eKIND_UNDECIDED\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_QUIET\x10\x03\"e\n" +
+	"KIND_QUIET\x10\x03\"y\n" +
 	"\fHostsRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\bR\x05links\x12#\n" +
 	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\x12\x1a\n" +
-	"\breleases\x18\x03 \x01(\bR\breleases\"\xaf\x01\n" +
+	"\breleases\x18\x03 \x01(\bR\breleases\x12\x12\n" +
+	"\x04near\x18\x04 \x01(\bR\x04near\"\xaf\x01\n" +
 	"\rHostsResponse\x12(\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x12.qmesh.v1.HostViewR\x05hosts\x12$\n" +
 	"\x05links\x18\x02 \x03(\v2\x0e.qmesh.v1.LinkR\x05links\x12\x1a\n" +
@@ -2084,7 +2803,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\banswered\x18\x05 \x03(\tR\banswered\"\"\n" +
 	"\x04Link\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\x85\x04\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\x9e\x04\n" +
 	"\bHostView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.qmesh.v1.HostView.StateR\x05state\x12\x16\n" +
@@ -2096,7 +2815,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
 	"\bevidence\x18\a \x01(\bR\bevidence\x12\x12\n" +
 	"\x04down\x18\b \x01(\bR\x04down\x12.\n" +
-	"\breleases\x18\t \x01(\v2\x12.qmesh.v1.ReleasesR\breleases\"\xc3\x01\n" +
+	"\breleases\x18\t \x01(\v2\x12.qmesh.v1.ReleasesR\breleases\"\xdc\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTATE_OK\x10\x01\x12\x11\n" +
@@ -2109,7 +2828,9 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"STATE_DOWN\x10\a\x12\x11\n" +
 	"\rSTATE_CUT_OFF\x10\b\x12\x15\n" +
-	"\x11STATE_CANNOT_VOTE\x10\t\"\x9e\x01\n" +
+	"\x11STATE_CANNOT_VOTE\x10\t\x12\x17\n" +
+	"\x13STATE_AGENTS_SILENT\x10\n" +
+	"\"\x9e\x01\n" +
 	"\bReleases\x12\"\n" +
 	"\farchitecture\x18\x01 \x01(\tR\farchitecture\x12*\n" +
 	"\arunning\x18\x02 \x01(\v2\x10.qmesh.v1.BinaryR\arunning\x12(\n" +
@@ -2117,7 +2838,56 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\":\n" +
 	"\x06Binary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
-	"\x06sha256\x18\x02 \x01(\tR\x06sha256\">\n" +
+	"\x06sha256\x18\x02 \x01(\tR\x06sha256\"'\n" +
+	"\x0fSuspectsRequest\x12\x14\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xea\x01\n" +
+	"\x10SuspectsResponse\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x120\n" +
+	"\x05taken\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x121\n" +
+	"\bsuspects\x18\x03 \x03(\v2\x15.qmesh.v1.SuspectViewR\bsuspects\x12-\n" +
+	"\baccusers\x18\x04 \x03(\v2\x11.qmesh.v1.AccuserR\baccusers\x12\x18\n" +
+	"\aunheard\x18\x05 \x03(\tR\aunheard\x12\x14\n" +
+	"\x05doubt\x18\x06 \x01(\tR\x05doubt\"\x91\x03\n" +
+	"\vSuspectView\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\tsuspicion\x18\x02 \x01(\x0e2\x13.qmesh.v1.SuspicionR\tsuspicion\x12.\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x18.qmesh.v1.HostView.StateR\x05state\x120\n" +
+	"\x05first\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05first\x12.\n" +
+	"\x04last\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04last\x12\x14\n" +
+	"\x05alike\x18\x06 \x03(\tR\x05alike\x12\x1c\n" +
+	"\treporters\x18\a \x01(\rR\treporters\x121\n" +
+	"\areports\x18\b \x03(\v2\x17.qmesh.v1.SuspectReportR\areports\x12\x18\n" +
+	"\aavoided\x18\t \x01(\bR\aavoided\x12(\n" +
+	"\x06impact\x18\n" +
+	" \x01(\v2\x10.qmesh.v1.ImpactR\x06impact\"\xd4\x02\n" +
+	"\rSuspectReport\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x121\n" +
+	"\tsuspicion\x18\x02 \x01(\x0e2\x13.qmesh.v1.SuspicionR\tsuspicion\x120\n" +
+	"\x05first\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05first\x12.\n" +
+	"\x04last\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04last\x12\x10\n" +
+	"\x03saw\x18\x05 \x01(\tR\x03saw\x12;\n" +
+	"\x06counts\x18\x06 \x03(\v2#.qmesh.v1.SuspectReport.CountsEntryR\x06counts\x12\x14\n" +
+	"\x05alike\x18\a \x03(\tR\x05alike\x1a9\n" +
+	"\vCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"M\n" +
+	"\aAccuser\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaccused\x18\x02 \x01(\rR\aaccused\x12\x14\n" +
+	"\x05alone\x18\x03 \x01(\rR\x05alone\"\xa0\x01\n" +
+	"\x06Impact\x12\x18\n" +
+	"\aunknown\x18\x01 \x01(\tR\aunknown\x12\x17\n" +
+	"\acut_off\x18\x02 \x03(\tR\x06cutOff\x12;\n" +
+	"\vauthorities\x18\x03 \x03(\v2\x19.qmesh.v1.AuthorityImpactR\vauthorities\x12&\n" +
+	"\x04next\x18\x04 \x03(\v2\x12.qmesh.v1.NextStepR\x04next\"\x96\x01\n" +
+	"\x0fAuthorityImpact\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tspare_now\x18\x02 \x01(\x05R\bspareNow\x12(\n" +
+	"\x10spare_if_stopped\x18\x03 \x01(\x05R\x0espareIfStopped\x12(\n" +
+	"\x10spare_if_revoked\x18\x04 \x01(\x05R\x0espareIfRevoked\"6\n" +
+	"\bNextStep\x12\x10\n" +
+	"\x03why\x18\x01 \x01(\tR\x03why\x12\x18\n" +
+	"\acommand\x18\x02 \x01(\tR\acommand\">\n" +
 	"\n" +
 	"WhyRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
@@ -2156,12 +2926,19 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eBASIS_VERIFIED\x10\x01\x12\x11\n" +
-	"\rBASIS_CLAIMED\x10\x022\xf3\x02\n" +
+	"\rBASIS_CLAIMED\x10\x02*\x80\x01\n" +
+	"\tSuspicion\x12\x19\n" +
+	"\x15SUSPICION_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fSUSPICION_ENDED\x10\x01\x12\x12\n" +
+	"\x0eSUSPICION_ONCE\x10\x02\x12\x16\n" +
+	"\x12SUSPICION_REPEATED\x10\x03\x12\x17\n" +
+	"\x13SUSPICION_CONFIRMED\x10\x042\xb6\x03\n" +
 	"\x0fOperatorService\x128\n" +
 	"\x05Ready\x12\x16.qmesh.v1.ReadyRequest\x1a\x17.qmesh.v1.ReadyResponse\x12A\n" +
 	"\bCounters\x12\x19.qmesh.v1.CountersRequest\x1a\x1a.qmesh.v1.CountersResponse\x12;\n" +
 	"\x06Status\x12\x17.qmesh.v1.StatusRequest\x1a\x18.qmesh.v1.StatusResponse\x128\n" +
-	"\x05Hosts\x12\x16.qmesh.v1.HostsRequest\x1a\x17.qmesh.v1.HostsResponse\x122\n" +
+	"\x05Hosts\x12\x16.qmesh.v1.HostsRequest\x1a\x17.qmesh.v1.HostsResponse\x12A\n" +
+	"\bSuspects\x12\x19.qmesh.v1.SuspectsRequest\x1a\x1a.qmesh.v1.SuspectsResponse\x122\n" +
 	"\x03Why\x12\x14.qmesh.v1.WhyRequest\x1a\x15.qmesh.v1.WhyResponse\x128\n" +
 	"\x05Route\x12\x16.qmesh.v1.RouteRequest\x1a\x17.qmesh.v1.RouteResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
@@ -2177,82 +2954,110 @@ func file_qmesh_v1_operator_proto_rawDescGZIP() []byte {
 	return file_qmesh_v1_operator_proto_rawDescData
 }
 
-var file_qmesh_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_qmesh_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_qmesh_v1_operator_proto_goTypes = []any{
 	(Basis)(0),                    // 0: qmesh.v1.Basis
-	(Incident_Kind)(0),            // 1: qmesh.v1.Incident.Kind
-	(HostView_State)(0),           // 2: qmesh.v1.HostView.State
-	(*ReadyRequest)(nil),          // 3: qmesh.v1.ReadyRequest
-	(*ReadyResponse)(nil),         // 4: qmesh.v1.ReadyResponse
-	(*CountersRequest)(nil),       // 5: qmesh.v1.CountersRequest
-	(*CountersResponse)(nil),      // 6: qmesh.v1.CountersResponse
-	(*StatusRequest)(nil),         // 7: qmesh.v1.StatusRequest
-	(*StatusResponse)(nil),        // 8: qmesh.v1.StatusResponse
-	(*AuthorityView)(nil),         // 9: qmesh.v1.AuthorityView
-	(*RoundMark)(nil),             // 10: qmesh.v1.RoundMark
-	(*Incident)(nil),              // 11: qmesh.v1.Incident
-	(*HostsRequest)(nil),          // 12: qmesh.v1.HostsRequest
-	(*HostsResponse)(nil),         // 13: qmesh.v1.HostsResponse
-	(*Link)(nil),                  // 14: qmesh.v1.Link
-	(*HostView)(nil),              // 15: qmesh.v1.HostView
-	(*Releases)(nil),              // 16: qmesh.v1.Releases
-	(*Binary)(nil),                // 17: qmesh.v1.Binary
-	(*WhyRequest)(nil),            // 18: qmesh.v1.WhyRequest
-	(*WhyResponse)(nil),           // 19: qmesh.v1.WhyResponse
-	(*Finding)(nil),               // 20: qmesh.v1.Finding
-	(*SeatView)(nil),              // 21: qmesh.v1.SeatView
-	(*RouteRequest)(nil),          // 22: qmesh.v1.RouteRequest
-	(*RouteResponse)(nil),         // 23: qmesh.v1.RouteResponse
-	(*RoutePath)(nil),             // 24: qmesh.v1.RoutePath
-	(*Avoided)(nil),               // 25: qmesh.v1.Avoided
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*Result)(nil),                // 27: qmesh.v1.Result
-	(State)(0),                    // 28: qmesh.v1.State
+	(Suspicion)(0),                // 1: qmesh.v1.Suspicion
+	(Incident_Kind)(0),            // 2: qmesh.v1.Incident.Kind
+	(HostView_State)(0),           // 3: qmesh.v1.HostView.State
+	(*ReadyRequest)(nil),          // 4: qmesh.v1.ReadyRequest
+	(*ReadyResponse)(nil),         // 5: qmesh.v1.ReadyResponse
+	(*CountersRequest)(nil),       // 6: qmesh.v1.CountersRequest
+	(*CountersResponse)(nil),      // 7: qmesh.v1.CountersResponse
+	(*StatusRequest)(nil),         // 8: qmesh.v1.StatusRequest
+	(*StatusResponse)(nil),        // 9: qmesh.v1.StatusResponse
+	(*AuthorityView)(nil),         // 10: qmesh.v1.AuthorityView
+	(*RoundMark)(nil),             // 11: qmesh.v1.RoundMark
+	(*Incident)(nil),              // 12: qmesh.v1.Incident
+	(*HostsRequest)(nil),          // 13: qmesh.v1.HostsRequest
+	(*HostsResponse)(nil),         // 14: qmesh.v1.HostsResponse
+	(*Link)(nil),                  // 15: qmesh.v1.Link
+	(*HostView)(nil),              // 16: qmesh.v1.HostView
+	(*Releases)(nil),              // 17: qmesh.v1.Releases
+	(*Binary)(nil),                // 18: qmesh.v1.Binary
+	(*SuspectsRequest)(nil),       // 19: qmesh.v1.SuspectsRequest
+	(*SuspectsResponse)(nil),      // 20: qmesh.v1.SuspectsResponse
+	(*SuspectView)(nil),           // 21: qmesh.v1.SuspectView
+	(*SuspectReport)(nil),         // 22: qmesh.v1.SuspectReport
+	(*Accuser)(nil),               // 23: qmesh.v1.Accuser
+	(*Impact)(nil),                // 24: qmesh.v1.Impact
+	(*AuthorityImpact)(nil),       // 25: qmesh.v1.AuthorityImpact
+	(*NextStep)(nil),              // 26: qmesh.v1.NextStep
+	(*WhyRequest)(nil),            // 27: qmesh.v1.WhyRequest
+	(*WhyResponse)(nil),           // 28: qmesh.v1.WhyResponse
+	(*Finding)(nil),               // 29: qmesh.v1.Finding
+	(*SeatView)(nil),              // 30: qmesh.v1.SeatView
+	(*RouteRequest)(nil),          // 31: qmesh.v1.RouteRequest
+	(*RouteResponse)(nil),         // 32: qmesh.v1.RouteResponse
+	(*RoutePath)(nil),             // 33: qmesh.v1.RoutePath
+	(*Avoided)(nil),               // 34: qmesh.v1.Avoided
+	nil,                           // 35: qmesh.v1.SuspectReport.CountsEntry
+	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
+	(*Result)(nil),                // 37: qmesh.v1.Result
+	(State)(0),                    // 38: qmesh.v1.State
 }
 var file_qmesh_v1_operator_proto_depIdxs = []int32{
-	26, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
-	4,  // 1: qmesh.v1.StatusResponse.readiness:type_name -> qmesh.v1.ReadyResponse
-	15, // 2: qmesh.v1.StatusResponse.troubled:type_name -> qmesh.v1.HostView
-	9,  // 3: qmesh.v1.StatusResponse.authorities:type_name -> qmesh.v1.AuthorityView
-	14, // 4: qmesh.v1.StatusResponse.links_down:type_name -> qmesh.v1.Link
-	27, // 5: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
-	10, // 6: qmesh.v1.AuthorityView.marks:type_name -> qmesh.v1.RoundMark
-	11, // 7: qmesh.v1.AuthorityView.incidents:type_name -> qmesh.v1.Incident
-	28, // 8: qmesh.v1.RoundMark.state:type_name -> qmesh.v1.State
-	26, // 9: qmesh.v1.RoundMark.opened:type_name -> google.protobuf.Timestamp
-	1,  // 10: qmesh.v1.Incident.kind:type_name -> qmesh.v1.Incident.Kind
-	15, // 11: qmesh.v1.HostsResponse.hosts:type_name -> qmesh.v1.HostView
-	14, // 12: qmesh.v1.HostsResponse.links:type_name -> qmesh.v1.Link
-	2,  // 13: qmesh.v1.HostView.state:type_name -> qmesh.v1.HostView.State
-	0,  // 14: qmesh.v1.HostView.basis:type_name -> qmesh.v1.Basis
-	26, // 15: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
-	16, // 16: qmesh.v1.HostView.releases:type_name -> qmesh.v1.Releases
-	17, // 17: qmesh.v1.Releases.running:type_name -> qmesh.v1.Binary
-	17, // 18: qmesh.v1.Releases.staged:type_name -> qmesh.v1.Binary
-	27, // 19: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
-	20, // 20: qmesh.v1.WhyResponse.findings:type_name -> qmesh.v1.Finding
-	21, // 21: qmesh.v1.WhyResponse.seats:type_name -> qmesh.v1.SeatView
-	0,  // 22: qmesh.v1.Finding.basis:type_name -> qmesh.v1.Basis
-	24, // 23: qmesh.v1.RouteResponse.disjoint:type_name -> qmesh.v1.RoutePath
-	25, // 24: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.Avoided
-	3,  // 25: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
-	5,  // 26: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
-	7,  // 27: qmesh.v1.OperatorService.Status:input_type -> qmesh.v1.StatusRequest
-	12, // 28: qmesh.v1.OperatorService.Hosts:input_type -> qmesh.v1.HostsRequest
-	18, // 29: qmesh.v1.OperatorService.Why:input_type -> qmesh.v1.WhyRequest
-	22, // 30: qmesh.v1.OperatorService.Route:input_type -> qmesh.v1.RouteRequest
-	4,  // 31: qmesh.v1.OperatorService.Ready:output_type -> qmesh.v1.ReadyResponse
-	6,  // 32: qmesh.v1.OperatorService.Counters:output_type -> qmesh.v1.CountersResponse
-	8,  // 33: qmesh.v1.OperatorService.Status:output_type -> qmesh.v1.StatusResponse
-	13, // 34: qmesh.v1.OperatorService.Hosts:output_type -> qmesh.v1.HostsResponse
-	19, // 35: qmesh.v1.OperatorService.Why:output_type -> qmesh.v1.WhyResponse
-	23, // 36: qmesh.v1.OperatorService.Route:output_type -> qmesh.v1.RouteResponse
-	31, // [31:37] is the sub-list for method output_type
-	25, // [25:31] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	36, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
+	5,  // 1: qmesh.v1.StatusResponse.readiness:type_name -> qmesh.v1.ReadyResponse
+	16, // 2: qmesh.v1.StatusResponse.troubled:type_name -> qmesh.v1.HostView
+	10, // 3: qmesh.v1.StatusResponse.authorities:type_name -> qmesh.v1.AuthorityView
+	15, // 4: qmesh.v1.StatusResponse.links_down:type_name -> qmesh.v1.Link
+	21, // 5: qmesh.v1.StatusResponse.suspects:type_name -> qmesh.v1.SuspectView
+	37, // 6: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
+	11, // 7: qmesh.v1.AuthorityView.marks:type_name -> qmesh.v1.RoundMark
+	12, // 8: qmesh.v1.AuthorityView.incidents:type_name -> qmesh.v1.Incident
+	38, // 9: qmesh.v1.RoundMark.state:type_name -> qmesh.v1.State
+	36, // 10: qmesh.v1.RoundMark.opened:type_name -> google.protobuf.Timestamp
+	2,  // 11: qmesh.v1.Incident.kind:type_name -> qmesh.v1.Incident.Kind
+	16, // 12: qmesh.v1.HostsResponse.hosts:type_name -> qmesh.v1.HostView
+	15, // 13: qmesh.v1.HostsResponse.links:type_name -> qmesh.v1.Link
+	3,  // 14: qmesh.v1.HostView.state:type_name -> qmesh.v1.HostView.State
+	0,  // 15: qmesh.v1.HostView.basis:type_name -> qmesh.v1.Basis
+	36, // 16: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
+	17, // 17: qmesh.v1.HostView.releases:type_name -> qmesh.v1.Releases
+	18, // 18: qmesh.v1.Releases.running:type_name -> qmesh.v1.Binary
+	18, // 19: qmesh.v1.Releases.staged:type_name -> qmesh.v1.Binary
+	36, // 20: qmesh.v1.SuspectsResponse.taken:type_name -> google.protobuf.Timestamp
+	21, // 21: qmesh.v1.SuspectsResponse.suspects:type_name -> qmesh.v1.SuspectView
+	23, // 22: qmesh.v1.SuspectsResponse.accusers:type_name -> qmesh.v1.Accuser
+	1,  // 23: qmesh.v1.SuspectView.suspicion:type_name -> qmesh.v1.Suspicion
+	3,  // 24: qmesh.v1.SuspectView.state:type_name -> qmesh.v1.HostView.State
+	36, // 25: qmesh.v1.SuspectView.first:type_name -> google.protobuf.Timestamp
+	36, // 26: qmesh.v1.SuspectView.last:type_name -> google.protobuf.Timestamp
+	22, // 27: qmesh.v1.SuspectView.reports:type_name -> qmesh.v1.SuspectReport
+	24, // 28: qmesh.v1.SuspectView.impact:type_name -> qmesh.v1.Impact
+	1,  // 29: qmesh.v1.SuspectReport.suspicion:type_name -> qmesh.v1.Suspicion
+	36, // 30: qmesh.v1.SuspectReport.first:type_name -> google.protobuf.Timestamp
+	36, // 31: qmesh.v1.SuspectReport.last:type_name -> google.protobuf.Timestamp
+	35, // 32: qmesh.v1.SuspectReport.counts:type_name -> qmesh.v1.SuspectReport.CountsEntry
+	25, // 33: qmesh.v1.Impact.authorities:type_name -> qmesh.v1.AuthorityImpact
+	26, // 34: qmesh.v1.Impact.next:type_name -> qmesh.v1.NextStep
+	37, // 35: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
+	29, // 36: qmesh.v1.WhyResponse.findings:type_name -> qmesh.v1.Finding
+	30, // 37: qmesh.v1.WhyResponse.seats:type_name -> qmesh.v1.SeatView
+	0,  // 38: qmesh.v1.Finding.basis:type_name -> qmesh.v1.Basis
+	33, // 39: qmesh.v1.RouteResponse.disjoint:type_name -> qmesh.v1.RoutePath
+	34, // 40: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.Avoided
+	4,  // 41: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
+	6,  // 42: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
+	8,  // 43: qmesh.v1.OperatorService.Status:input_type -> qmesh.v1.StatusRequest
+	13, // 44: qmesh.v1.OperatorService.Hosts:input_type -> qmesh.v1.HostsRequest
+	19, // 45: qmesh.v1.OperatorService.Suspects:input_type -> qmesh.v1.SuspectsRequest
+	27, // 46: qmesh.v1.OperatorService.Why:input_type -> qmesh.v1.WhyRequest
+	31, // 47: qmesh.v1.OperatorService.Route:input_type -> qmesh.v1.RouteRequest
+	5,  // 48: qmesh.v1.OperatorService.Ready:output_type -> qmesh.v1.ReadyResponse
+	7,  // 49: qmesh.v1.OperatorService.Counters:output_type -> qmesh.v1.CountersResponse
+	9,  // 50: qmesh.v1.OperatorService.Status:output_type -> qmesh.v1.StatusResponse
+	14, // 51: qmesh.v1.OperatorService.Hosts:output_type -> qmesh.v1.HostsResponse
+	20, // 52: qmesh.v1.OperatorService.Suspects:output_type -> qmesh.v1.SuspectsResponse
+	28, // 53: qmesh.v1.OperatorService.Why:output_type -> qmesh.v1.WhyResponse
+	32, // 54: qmesh.v1.OperatorService.Route:output_type -> qmesh.v1.RouteResponse
+	48, // [48:55] is the sub-list for method output_type
+	41, // [41:48] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_operator_proto_init() }
@@ -2267,8 +3072,8 @@ func file_qmesh_v1_operator_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_operator_proto_rawDesc), len(file_qmesh_v1_operator_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   23,
+			NumEnums:      4,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

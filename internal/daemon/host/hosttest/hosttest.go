@@ -27,6 +27,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Mesh is a network of hosts that stop when the test ends.
@@ -37,8 +38,9 @@ type Mesh struct {
 	// KeepVouchers has the machines stay on while their hosts are stopped. Otherwise each start is like one after a power cut.
 	KeepVouchers bool
 
-	t   testing.TB
-	dir string
+	t     testing.TB
+	dir   string
+	seeds *tooltest.Seeds
 	// fake says that the test runs under Test.
 	fake  bool
 	stops map[string]func()
@@ -102,7 +104,7 @@ func newMesh(t testing.TB) *Mesh {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m := &Mesh{t: t, dir: filepath.Join(parent, "net"), stops: map[string]func(){}}
+	m := &Mesh{t: t, dir: filepath.Join(parent, "net"), seeds: tooltest.NewSeeds(t), stops: map[string]func(){}}
 	_, m.fake = onFakeClock.Load(t)
 	t.Cleanup(func() {
 		for name := range m.stops {

@@ -120,6 +120,7 @@ func (m *Mesh) build(env *core.Env, post func(func())) *node.Node {
 	if !m.fake {
 		env.Loop = unhurried{env.Loop}
 	}
+	env.Rand = m.seeds.Next(env.Self)
 	n := node.New(env)
 	env.Started.Watch(func() {
 		m.loops.Store(env.Self, func(f func(*node.Node)) { post(func() { f(n) }) })

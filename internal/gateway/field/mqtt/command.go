@@ -24,28 +24,47 @@ const briefLife = 2 * time.Second
 // closeWithin is how long a device that checks the expiry may take a close. That leaves room for its clock.
 const closeWithin = 5 * time.Second
 
+// justAnswered is how long an answer to another request shows that the broker is awake.
+const justAnswered = 100 * time.Millisecond
+
 // publish retains nothing, so that a device which subscribes later gets no old command.
 func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJSON bool) error {
 	s := b.live.Load()
-	if soon := time.Now().Add(closeWithin); c.Closes && soon.Before(c.Expires) {
-		c.Expires = soon
+	if s == nil {
+		return field.NotSent(cmp.Or(b.fault(), errNoBroker))
 	}
-	payload, err := encode(c, asJSON)
-	if s == nil || err != nil {
-		return field.NotSent(cmp.Or(err, b.fault(), errNoBroker))
-	}
+	queued := time.Now()
 	select {
 	case s.unanswered <- struct{}{}:
 		defer func() { <-s.unanswered }()
 	case <-ctx.Done():
 		return field.NotSent(ctx.Err())
+	case <-s.life.Done():
+		return field.NotSent(context.Cause(s.life))
+	}
+	// The answer that has made room for this command saves it the round trip of a probe.
+	if heard := s.lastAnswer().at; c.Order != "" && (!heard.After(queued) || overdue(&heard, time.Now(), justAnswered)) {
+		if err := s.probe(ctx); err != nil {
+			return field.NotSent(err)
+		}
+	}
+	return s.publish(ctx, topic, c, asJSON)
+}
+
+// publish sends a command whose turn has come.
+func (s *session) publish(ctx context.Context, topic string, c field.Command, asJSON bool) error {
+	if soon := time.Now().Add(closeWithin); c.Closes && soon.Before(c.Expires) {
+		c.Expires = soon
+	}
+	payload, err := encode(c, asJSON)
+	if err != nil {
+		return field.NotSent(err)
 	}
 	message := &packets.Publish{Topic: topic, QoS: s.qos, Payload: payload, Properties: &packets.Properties{MessageExpiry: new(uint32)}}
 	if c.Order != "" {
 		message.Properties.User = []packets.User{{Key: "order", Value: printable(c.Order)}, {Key: "expires", Value: stamp(c.Expires)}, ownMark(topic)}
-		err = s.probe(ctx)
 	}
-	if err := cmp.Or(err, s.fits(message)); err != nil {
+	if err := s.fits(message); err != nil {
 		return field.NotSent(err)
 	}
 	expires, err := c.Begin(ctx, field.Peer(s.socket))
@@ -55,8 +74,9 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	began := time.Now()
 	left := expires.Sub(began)
 	limit := min(s.timeout, left-expiryMargin-time.Second)
-	if limit <= 0 {
-		return field.NotSent(errors.New("it expires sooner than a broker can count"))
+	// An attempt that is too brief for its answer would cost the connection, and so every permit.
+	if last := s.lastAnswer(); limit <= 0 || limit < min(s.timeout, 2*last.at.Sub(last.sent)) {
+		return field.NotSent(errors.New("it expires sooner than a broker can count, or answer"))
 	}
 	// The broker counts from when it reads the command, which may be at the end of the attempt.
 	life := left - expiryMargin - limit

@@ -7,8 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -164,31 +162,11 @@ func (b *broker) attend(ctx context.Context) error {
 		b.vigil.wake(time.Now()) // Nothing can have waited before the first subscription.
 		tasks.Go(func() { s.end(b.vigil.keep(s.life, func() error { return s.probe(s.life) })) })
 	}
-	refused := b.subscribe(s, slices.Sorted(maps.Keys(b.inputs)))
-	if s.life.Err() == nil {
-		b.live.Store(s)
-		b.lost.Store(nil)
-		defer b.live.Store(nil)
-	}
-	for field.Sleep(s.life, resubscribeAfter) {
+	b.live.Store(s) // No command waits for the subscriptions.
+	b.lost.Store(nil)
+	defer b.live.Store(nil)
+	for refused := b.subscribe(s, b.topics()); field.Sleep(s.life, resubscribeAfter); {
 		refused = b.subscribe(s, refused)
 	}
 	return context.Cause(s.life)
-}
-
-// subscribe returns the topics that the broker has refused. A quota or a rule of access may allow them later.
-func (b *broker) subscribe(s *session, topics []string) (refused []string) {
-	for _, topic := range topics {
-		// A bridge sends an old value again as if it were new. Only the flag that it was published with shows this.
-		options := packets.SubOptions{Topic: topic, QoS: atMostOnce, RetainAsPublished: true}
-		answer, err := ask[*packets.Suback](s.life, s, &packets.Subscribe{Subscriptions: []packets.SubOptions{options}})
-		if err != nil {
-			return nil // The session has ended.
-		}
-		if len(answer.Reasons) != 1 || answer.Reasons[0] >= firstRefusal {
-			b.fail(topic, fmt.Errorf("the broker refuses a subscription to %q: %s", topic, answer.Reason(0)))
-			refused = append(refused, topic)
-		}
-	}
-	return refused
 }

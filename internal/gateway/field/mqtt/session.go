@@ -25,7 +25,7 @@ const (
 	firstRefusal = 0x80
 	// maxUnanswered is how many messages may await the broker's answer, unless it allows fewer.
 	maxUnanswered = 1000
-	// maxPings is how many may be unanswered. A new connection then leaves the backlog behind.
+	// maxPings is how many may be unanswered, beside one for each command. A new connection then leaves the backlog behind.
 	maxPings = 60
 )
 
@@ -49,11 +49,30 @@ type session struct {
 	pingEvery  time.Duration
 	unanswered chan struct{}
 
+	// numbering is held from a request's number until it has left, so that the answers come in the order of the numbers.
+	numbering chan struct{}
+
 	mu      sync.Mutex
 	lastID  uint16
-	waiting map[uint16]chan packets.Packet
+	waiting map[uint16]request
+	// asked counts the requests, and last is the newest answer to one.
+	asked uint64
+	last  answered
 	// pings holds when each of those left that the broker has yet to answer.
 	pings chan time.Time
+}
+
+// request is the nth packet that asks for an answer.
+type request struct {
+	nth     uint64
+	sent    time.Time
+	answers chan packets.Packet
+}
+
+// answered is a request, and when its answer came.
+type answered struct {
+	request
+	at time.Time
 }
 
 // open connects and logs in. The session ends with ctx.
@@ -62,8 +81,8 @@ func (a access) open(ctx context.Context, dial field.Dialer, id string) (*sessio
 	if err != nil {
 		return nil, err
 	}
-	s := &session{socket: socket, conn: socket, id: id, timeout: a.timeout, waiting: map[uint16]chan packets.Packet{}}
-	s.pings = make(chan time.Time, maxPings)
+	s := &session{socket: socket, conn: socket, id: id, timeout: a.timeout, waiting: map[uint16]request{}, numbering: make(chan struct{}, 1)}
+	s.pings = make(chan time.Time, maxPings+maxUnanswered)
 	s.life, s.stop = context.WithCancelCause(ctx)
 	context.AfterFunc(s.life, func() { s.end(nil) })
 	if a.tls != nil {
@@ -132,7 +151,7 @@ func (s *session) next(limit time.Duration) (*packets.ControlPacket, error) {
 }
 
 // listen passes on each message, or why it was not read, before it looks at the next packet. It returns why it has stopped.
-func (s *session) listen(receive func(message *packets.Publish, unread error), answered func(pinged time.Time)) error {
+func (s *session) listen(receive func(message *packets.Publish, unread error), ponged func(pinged time.Time)) error {
 	for {
 		packet, err := s.next(2*s.pingEvery + s.timeout)
 		if packet == nil {
@@ -146,14 +165,16 @@ func (s *session) listen(receive func(message *packets.Publish, unread error), a
 			}
 		case *packets.Puback, *packets.Suback, *packets.Unsuback:
 			s.mu.Lock()
+			r := s.waiting[packet.PacketID()]
 			select {
-			case s.waiting[packet.PacketID()] <- content:
+			case r.answers <- content:
+				s.last = answered{r, time.Now()}
 			default: // Nobody waits for it.
 			}
 			s.mu.Unlock()
 		case *packets.Pingresp:
 			if len(s.pings) > 0 {
-				answered(<-s.pings)
+				ponged(<-s.pings)
 			}
 		case *packets.Disconnect:
 			return fmt.Errorf("it has hung up with code %#x: %s", content.ReasonCode, content.Reason())
@@ -166,6 +187,9 @@ func (s *session) listen(receive func(message *packets.Publish, unread error), a
 // keepAlive has the broker say something often enough for listen to tell when it is gone.
 func (s *session) keepAlive(atLeastEvery time.Duration) (err error) {
 	for err == nil && field.Sleep(s.life, min(s.pingEvery, atLeastEvery)) {
+		if len(s.pings) >= maxPings+len(s.unanswered) {
+			return errSilent
+		}
 		err = s.ping()
 	}
 	return err
@@ -181,7 +205,7 @@ func (s *session) ping() error {
 }
 
 // fits returns an error if the broker would hang up for the size of a message.
-func (s *session) fits(message *packets.Publish) error {
+func (s *session) fits(message packets.Packet) error {
 	size, err := message.WriteTo(io.Discard)
 	if err == nil && size > int64(s.maxBytes) {
 		return fmt.Errorf("the message has %d bytes, and the broker takes %d", size, s.maxBytes)
@@ -210,13 +234,14 @@ type question interface {
 
 // ask sends a packet, and returns the broker's answer. After an error, either ctx or the session has ended.
 func ask[Answer packets.Packet](ctx context.Context, s *session, q question) (none Answer, err error) {
-	answers := make(chan packets.Packet, 1)
+	s.numbering <- struct{}{}
 	s.mu.Lock()
-	for s.lastID++; s.lastID == 0 || s.waiting[s.lastID] != nil; {
+	for s.lastID++; s.lastID == 0 || s.waiting[s.lastID].answers != nil; {
 		s.lastID++
 	}
-	id := s.lastID
-	s.waiting[id] = answers
+	s.asked++
+	id, r := s.lastID, request{s.asked, time.Now(), make(chan packets.Packet, 1)}
+	s.waiting[id] = r
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
@@ -224,10 +249,11 @@ func ask[Answer packets.Packet](ctx context.Context, s *session, q question) (no
 		delete(s.waiting, id)
 	}()
 	q.SetIdentifier(id)
-	if err := s.send(q); err != nil {
+	err = s.send(q)
+	if <-s.numbering; err != nil {
 		return none, err
 	}
-	packet, err := s.await(ctx, answers)
+	packet, err := s.await(ctx, r)
 	if err != nil {
 		return none, err
 	}
@@ -240,9 +266,11 @@ func ask[Answer packets.Packet](ctx context.Context, s *session, q question) (no
 }
 
 // await ends the session if no answer comes in time. It counts that in ticks, since a pause of this process is no silence of the broker.
-func (s *session) await(ctx context.Context, answers <-chan packets.Packet) (packets.Packet, error) {
+// Nor is the time that a thin line takes for the answers to earlier requests.
+func (s *session) await(ctx context.Context, r request) (packets.Packet, error) {
 	const ticks = 10
-	for range ticks {
+	answers, reached := r.answers, s.lastAnswer().nth
+	for left := ticks; left > 0; left-- {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -254,10 +282,19 @@ func (s *session) await(ctx context.Context, answers <-chan packets.Packet) (pac
 			}
 			return nil, context.Cause(s.life)
 		case <-time.After(s.timeout / ticks):
+			if nth := s.lastAnswer().nth; reached < nth && nth < r.nth {
+				reached, left = nth, ticks+1
+			}
 		}
 	}
 	s.end(errSilent)
 	return nil, context.Cause(s.life)
+}
+
+func (s *session) lastAnswer() answered {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last
 }
 
 // probe has the broker answer something. One that has stalled would find a command in its socket

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A flush gives each neighbour up to flushItems items or flushBytes. After flushBurst, flushes keep to Set.FlushGap.
+	// A flush gives each neighbour up to flushItems packets or flushBytes. After flushBurst, flushes keep to Set.FlushGap.
 	flushItems = 128
 	flushBytes = 32 << 10
 	flushBurst = 3
@@ -27,6 +27,7 @@ const (
 	byteTime     = 4 * time.Millisecond
 	spreadBurst  = 32 * time.Second
 	leastCharged = 512
+	manySpreads  = 256
 )
 
 // Key names an item. The owner of the set bounds how many there are.
@@ -41,6 +42,9 @@ type Set struct {
 	Items iter.Seq2[Key, []byte]
 	// Packet returns the packet that carries an item, or nil if there is none to give any more.
 	Packet func(Key) []byte
+	// Rank, unless nil, says which items are routine. Batch returns the packet for up to MaxBatch of those, or nil.
+	Rank  func(to core.HostID, key Key) Rank
+	Batch func([]Key) []byte
 	// Receive takes any packet of a neighbour's that is not a summary.
 	Receive func(from core.HostID, packet []byte)
 	// Compared, unless nil, is called when a neighbour's summary has been answered.
@@ -49,10 +53,12 @@ type Set struct {
 
 // Gossip is one set's traffic with the neighbours.
 type Gossip struct {
-	set     Set
-	env     *core.Env
-	peers   map[core.HostID]*peer
+	set   Set
+	env   *core.Env
+	peers map[core.HostID]*peer
+	// spreads has the keys that have lately been spread.
 	spreads map[Key]*spread
+	tidying bool
 	flushes pace.Allowance
 	wake    *core.Alarm
 	due     bool
@@ -61,9 +67,12 @@ type Gossip struct {
 // peer is a neighbour. It outlives connections, though not its key, so that making a new one clears no debt.
 type peer struct {
 	up bool
-	// news goes ahead of backlog. A key in either is sent only while owed has it.
-	news, backlog []Key
-	owed          map[Key]bool
+	// A key in a queue is sent only while owed has it, with that rank.
+	queues [numRanks][backlog + 1][]Key
+	owed   map[Key]Rank
+	// routine is what such items have had of a slow link. Unless holdsUntil is 0, they wait for that.
+	routine    pace.Allowance
+	holdsUntil time.Duration
 	// tell says that it is owed our summary, and ask that we want its own in return.
 	tell, ask bool
 	// summary is its latest on this connection.
@@ -85,7 +94,7 @@ func New(env *core.Env, set Set) *Gossip {
 	env.Idle.Watch(g.flush)
 	env.LinkUp.Watch(func(host core.HostID) {
 		p := g.peer(host)
-		*p = peer{up: true, tell: true, owed: map[Key]bool{}, answers: p.answers}
+		*p = peer{up: true, tell: true, owed: map[Key]Rank{}, answers: p.answers}
 		g.due = true
 	})
 	env.LinkDown.Watch(func(host core.HostID) { g.peer(host).up = false })
@@ -94,7 +103,7 @@ func New(env *core.Env, set Set) *Gossip {
 
 func (g *Gossip) peer(host core.HostID) *peer {
 	if g.peers[host] == nil {
-		g.peers[host] = &peer{owed: map[Key]bool{}}
+		g.peers[host] = &peer{owed: map[Key]Rank{}}
 	}
 	return g.peers[host]
 }
@@ -111,6 +120,7 @@ func (g *Gossip) connected(yield func(core.HostID, *peer) bool) {
 // Spread passes an item that is new, or has changed, to all neighbours.
 func (g *Gossip) Spread(key Key) {
 	s := core.Entry(g.spreads, key)
+	g.tidySoon()
 	wait := s.allowance.Debt(g.env.Now()) - spreadBurst
 	switch {
 	case s.waiting:
@@ -122,18 +132,35 @@ func (g *Gossip) Spread(key Key) {
 		})
 	default:
 		s.allowance.Spend(g.env.Now(), time.Duration(max(len(g.set.Packet(key)), leastCharged))*byteTime)
-		for host := range g.connected {
-			g.Give(host, key)
+		for host, p := range g.connected {
+			p.owe(key, g.rank(host, key), news)
 		}
+		g.due = true
 	}
 }
 
-// Give passes an item to one neighbour.
-func (g *Gossip) Give(host core.HostID, key Key) {
-	p := g.peer(host)
-	if !p.owed[key] {
-		p.owed[key], p.news, g.due = true, append(p.news, key), true
+// tidySoon forgets the allowances that are whole again. After a start of all hosts there is one for each.
+func (g *Gossip) tidySoon() {
+	if g.tidying || len(g.spreads) < manySpreads {
+		return
 	}
+	g.tidying = true
+	g.env.After(2*leastCharged*byteTime, func() {
+		kept := map[Key]*spread{}
+		for key, s := range g.spreads {
+			if s.waiting || s.allowance.Debt(g.env.Now()) > 0 {
+				kept[key] = s
+			}
+		}
+		g.spreads, g.tidying = kept, false
+		g.tidySoon()
+	})
+}
+
+// Give passes an item to one neighbour, ahead of the routine ones.
+func (g *Gossip) Give(host core.HostID, key Key) {
+	g.peer(host).owe(key, Urgent, news)
+	g.due = true
 }
 
 // Skip spares a neighbour an item that it has shown that it holds.
@@ -207,42 +234,14 @@ func (g *Gossip) answer(host core.HostID, p *peer) {
 	}
 	own := summarise(g.set.Items, p.summary.salt)
 	for key := range g.set.Items {
-		if !p.owed[key] && own.sums[bucketOf(key)] != p.summary.sums[bucketOf(key)] {
-			p.owed[key], p.backlog = true, append(p.backlog, key)
+		if own.sums[bucketOf(key)] != p.summary.sums[bucketOf(key)] {
+			p.owe(key, g.rank(host, key), backlog)
 		}
 	}
 	p.unanswered, p.tell = false, p.tell || p.summary.asks && own.sums != p.summary.sums
 	if g.set.Compared != nil {
 		g.set.Compared()
 	}
-}
-
-// send reports whether the neighbour has been sent all that it is owed.
-func (g *Gossip) send(host core.HostID, p *peer) bool {
-	if p.tell {
-		own := summarise(g.set.Items, g.env.Rand.Uint64())
-		own.asks = p.ask
-		if !g.Post(host, own.encode()) {
-			return false
-		}
-		p.tell, p.ask = false, false
-	}
-	items, size := 0, 0
-	for _, queue := range []*[]Key{&p.news, &p.backlog} {
-		for ; len(*queue) > 0; *queue = (*queue)[1:] {
-			key := (*queue)[0]
-			if !p.owed[key] {
-				continue
-			}
-			packet := g.set.Packet(key)
-			if items >= flushItems || size >= flushBytes || packet != nil && !g.Post(host, packet) {
-				return false
-			}
-			delete(p.owed, key)
-			items, size = items+1, size+len(packet)
-		}
-	}
-	return true
 }
 
 // Post sends a packet to a neighbour at once.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/gossip"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
@@ -18,11 +19,13 @@ const (
 	packetGreeting = 3 // First on a connection: the sender's clock, its announcement, and the one it holds of the receiver.
 	packetAlarm    = 4
 	packetOrphan   = 5
+	packetQuestion = 6 // To any host: the sender's announcement, which asks for the receiver's.
+	packetAnswer   = 7
 )
 
 const (
 	maxAnnouncement = 192
-	maxNews         = 4
+	maxNews         = gossip.MaxBatch
 	// A lone restart passes at wire speed. When all hosts start at once, their announcements share a frame in each flushGap.
 	flushGap = 200 * time.Millisecond
 	// A neighbour may cause one check in checkGap, with a burst of two for each host.
@@ -56,6 +59,8 @@ func itemKey(host core.HostID, what item, public keys.Public) (key gossip.Key) {
 	return key
 }
 
+func hostOf(key gossip.Key) core.HostID { return core.HostID(binary.LittleEndian.Uint32(key[:])) }
+
 // exchange keeps the neighbours' announcements and alarms equal to this host's.
 type exchange struct {
 	presence *Presence
@@ -67,14 +72,20 @@ type exchange struct {
 
 // peer is a neighbour. It outlives connections.
 type peer struct {
-	checks    pace.Allowance
-	resyncing bool
+	checks, asks pace.Allowance
+	resyncing    bool
 }
 
 func (x *exchange) init(p *Presence) {
 	env := p.env
 	*x = exchange{presence: p, env: env, peers: core.PerKey[*peer](env), caughtUp: env.CatchUp.Need("what peers know of its last start")}
-	x.gossip = gossip.New(env, gossip.Set{Port: core.PortPresence, FlushGap: flushGap, Items: x.items, Packet: x.packet, Receive: x.receive})
+	x.gossip = gossip.New(env, gossip.Set{Port: core.PortPresence, FlushGap: flushGap, Items: x.items, Packet: x.packet, Rank: x.rank, Batch: x.batch, Receive: x.receive})
+	ofNeighbours := env.Ports[core.PortPresence]
+	env.Ports[core.PortPresence] = func(p core.Packet) {
+		if !x.takeAsked(p) {
+			ofNeighbours(p)
+		}
+	}
 	env.LinkUp.Watch(x.greet)
 	env.Started.Watch(func() {
 		if len(env.Manifest().Neighbours(env.Self)) == 0 {
@@ -126,7 +137,7 @@ func (x *exchange) packet(key gossip.Key) []byte {
 			}
 		}
 	}
-	held := x.held(core.HostID(binary.LittleEndian.Uint32(key[:])), what)
+	held := x.held(hostOf(key), what)
 	switch {
 	case held == nil:
 		return nil
@@ -136,6 +147,30 @@ func (x *exchange) packet(key gossip.Key) []byte {
 		return EncodeOrphan(held)
 	}
 	return EncodeAlarm(held)
+}
+
+// rank puts first the announcements of a neighbour's fellow members, and its own. Its history needs those.
+func (x *exchange) rank(to core.HostID, key gossip.Key) gossip.Rank {
+	switch host := hostOf(key); {
+	case item(key[4]) != itemAnnouncement || host == to:
+		return gossip.Urgent
+	case scope.Of(x.env.Manifest()).Fellows(to, host):
+		return gossip.Near
+	}
+	return gossip.Far
+}
+
+func (x *exchange) batch(keys []gossip.Key) []byte {
+	var held [][]byte
+	for _, key := range keys {
+		if announcement := x.held(hostOf(key), itemAnnouncement); announcement != nil {
+			held = append(held, announcement)
+		}
+	}
+	if held == nil {
+		return nil
+	}
+	return EncodeNews(held...)
 }
 
 func (x *exchange) spread(host core.HostID, what item) {

@@ -42,6 +42,7 @@ type entry struct {
 	announcement []byte
 	announced    core.Incarnation
 	checked      bool // The announcement has been checked, and later ones will be at once.
+	asked        bool // Its host has been asked for it.
 	announcedAt  time.Duration
 	// newest is the highest incarnation in any checked statement, or zero.
 	newest core.Incarnation
@@ -170,6 +171,9 @@ func (p *Presence) Newest(host core.HostID) (core.Incarnation, bool) {
 	e := p.entry(host)
 	if e.announcement == nil || e.announced != e.newest { // Or a checked statement has shown as much.
 		p.checkAnnouncement(host, e)
+	}
+	if e.announcement == nil {
+		p.exchange.ask(host, e)
 	}
 	return e.newest, e.newest != core.Incarnation{}
 }

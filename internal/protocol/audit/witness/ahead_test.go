@@ -169,6 +169,7 @@ func TestHostThatShowsOneNeighbourARunFarAheadIsSuspectToTheOther(t *testing.T) 
 }
 
 func TestHostThatAnswersForBlocksFarAheadIsSuspectToItsHonestNeighbour(t *testing.T) {
+	tooltest.Slow(t)
 	w, f, a := busyRing(t)
 	w.Run(5 * time.Second)
 	far := newFarBranch(f, a)

@@ -23,15 +23,7 @@ func Draw(m *manifest.Manifest, host core.HostID) []core.HostID {
 // candidates returns the hosts nearest to one, in the order of the draw. Those
 // after the witnesses stand in for any that are quarantined.
 func candidates(m *manifest.Manifest, host core.HostID) []core.HostID {
-	size := 1 + poolFactor*m.Settings.Witnesses
-	near := []core.HostID{host}
-	for i := 0; i < len(near) && len(near) < size; i++ {
-		for _, next := range m.Neighbours(near[i]) {
-			if len(near) < size && !slices.Contains(near, next) {
-				near = append(near, next)
-			}
-		}
-	}
+	near := nearest(m, host, 1+poolFactor*m.Settings.Witnesses)
 	lots := make(map[core.HostID]keys.Hash, len(near))
 	for _, candidate := range near[1:] {
 		w := wire.Writer(bytes.Clone(m.Hash[:]))
@@ -44,6 +36,29 @@ func candidates(m *manifest.Manifest, host core.HostID) []core.HostID {
 		return bytes.Compare(first[:], second[:])
 	})
 	return near[1:]
+}
+
+// nearest returns so many hosts, beginning with one. It crosses a thin link only when thick ones lead no further, since checkpoints and replays could fill it.
+func nearest(m *manifest.Manifest, host core.HostID, size int) []core.HostID {
+	near, behindThin := []core.HostID{host}, []core.HostID(nil)
+	add := func(next core.HostID) {
+		if len(near) < size && !slices.Contains(near, next) {
+			near = append(near, next)
+		}
+	}
+	for i := 0; i < len(near) && len(near) < size; i++ {
+		for _, next := range m.Neighbours(near[i]) {
+			if m.Line(near[i], next).Thin() {
+				behindThin = append(behindThin, next)
+			} else {
+				add(next)
+			}
+		}
+		for ; i+1 == len(near) && len(behindThin) > 0; behindThin = behindThin[1:] {
+			add(behindThin[0])
+		}
+	}
+	return near
 }
 
 // witnesses returns a host's witnesses, with stand-ins for those that this host knows to be quarantined.

@@ -253,6 +253,7 @@ func TestForkIsProvedByOneNeighbourThatIsShownBothBranches(t *testing.T) {
 }
 
 func TestForkIsProvedAfterItsNeighboursHaveBeenApartForMinutes(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)
 	f, b, x := w.Host("f"), w.Host("b"), w.Host("x")
 	w.attack(f.ID, "refuse-audit", 1)

@@ -32,3 +32,29 @@ func TestOneHostsFetchesLeaveAnOperatorItsPlaceInLine(t *testing.T) {
 		t.Errorf("%d of 10 pages came", pages)
 	}
 }
+
+func TestALongAuditLosesNoPageAndGivesWayToOverload(t *testing.T) {
+	const asked, apart = 300, 10 * time.Millisecond
+	pagesUnder := func(overload time.Duration) (pages int) {
+		w := newWorld(t, sim.Layout("a-b"), 1)
+		w.Host("b").Overload = overload
+		for range asked {
+			w.Host("a").Do(func(n *node.Node) {
+				n.Witness.Fetch(1, 0, func(_ block.Page, err error) {
+					if err == nil {
+						pages++
+					}
+				})
+			})
+			w.Run(apart)
+		}
+		w.Run(time.Second)
+		return pages
+	}
+	if pages := pagesUnder(0); pages != asked {
+		t.Errorf("%d of %d pages came", pages, asked)
+	}
+	if pages := pagesUnder(time.Millisecond); pages == 0 || pages > asked/2 {
+		t.Errorf("an overloaded host gave %d of %d pages, want some 40 a second", pages, asked)
+	}
+}

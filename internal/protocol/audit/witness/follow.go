@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -78,6 +79,11 @@ func (w *Witness) neighbour(host core.HostID) *neighbour {
 // ranFar reports whether the neighbour is busy, if only on other links, and so needs this host's share of the checks.
 func (n *neighbour) ranFar() bool { return n.last.Height >= n.checked+checkpointEvery }
 
+// standsBy reports whether this host leaves most of a neighbour's audits to others, since a thin spur that rests joins the two.
+func (w *Witness) standsBy(n *neighbour) bool {
+	return w.relay.Rests(n.host) && w.env.Manifest().Mesh().MainLinks(int(n.host)) > 0
+}
+
 // accepted runs for every frame, so it does little.
 func (w *Witness) accepted(frame *relay.Accepted) {
 	n := w.neighbour(frame.Header.Host)
@@ -102,13 +108,19 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 	if len(n.ahead) > 0 {
 		w.catchUp(n, &n.last)
 	}
-	if span.Header.Height/checkpointEvery != span.first()/checkpointEvery {
+	if span.Header.Height/checkpointEvery != span.first()/checkpointEvery && !w.standsBy(n) {
 		w.sendCheckpoint(n, &span)
 	}
 
 	period := idlePeriod
 	if frame.Traffic || frame.Watched || n.ranFar() {
 		n.active, period = true, quietPeriod
+	}
+	if w.standsBy(n) {
+		period = pace.RestPeriod
+	} else if w.relay.Rests(n.host) {
+		w.visitResting(n, frame.Watched)
+		return
 	}
 	if frame.Traffic {
 		now := w.env.Now()
@@ -121,6 +133,17 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 		}
 	}
 	w.visitWithin(n, period)
+}
+
+// visitResting checks the outer host of a resting spur as its heartbeat comes, which commits it to the blocks since its last.
+// A check at the same instant as that is sent would leave those to the next.
+func (w *Witness) visitResting(n *neighbour, beat bool) {
+	if since := w.env.Now() - n.visited; n.period == 0 && (beat && since > quietPeriod || since > pace.RestPeriod+quietPeriod) {
+		n.period = pace.RestPeriod
+		if w.visit(n); n.period != 0 {
+			w.tickWithin(n.period)
+		}
+	}
 }
 
 // catchUp compares the headers that were ahead of the chain, once it has reached them.
@@ -180,7 +203,7 @@ func (w *Witness) tick(period time.Duration) {
 
 func (w *Witness) visit(n *neighbour) {
 	// Audits move the chain too. If that always counted, they would keep each other going.
-	period, moved := n.period, n.active || n.period == idlePeriod
+	period, moved := n.period, n.active || n.period >= pace.RestPeriod
 	elapsed := min(w.env.Now()-n.visited, quietPeriod)
 	if n.ranFar() {
 		elapsed = w.env.Now() - n.checkedAt
@@ -192,7 +215,7 @@ func (w *Witness) visit(n *neighbour) {
 	w.report(n.ownFork(), n.host)
 	w.storeUnshown(n)
 	if moved {
-		w.spotCheck(n, elapsed)
+		w.spotCheck(n, period, elapsed)
 	}
 	if w.compareHeads(n, moved) {
 		n.period = max(period, quietPeriod)
@@ -200,15 +223,20 @@ func (w *Witness) visit(n *neighbour) {
 }
 
 // spotCheck challenges a neighbour for a few of the blocks that it has committed to since the last time.
-func (w *Witness) spotCheck(n *neighbour, elapsed time.Duration) {
+func (w *Witness) spotCheck(n *neighbour, period, elapsed time.Duration) {
 	latest := &n.last
 	from := max(n.checked, latest.Height-min(latest.Height, recentBlocks))
 	n.checked, n.checkedAt = latest.Height, w.env.Now()
 	if from >= latest.Height {
 		return
 	}
-	degree := len(w.env.Manifest().Neighbours(n.host))
-	count := min(maxBriefs, max(minBriefs, (briefsPerHost+degree-1)/degree)*max(1, int(elapsed.Round(time.Second)/time.Second)))
+	checkers := cmp.Or(w.env.Manifest().Mesh().MainLinks(int(n.host)), len(w.env.Manifest().Neighbours(n.host)))
+	count := min(maxBriefs, max(minBriefs, (briefsPerHost+checkers-1)/checkers)*max(1, int(elapsed.Round(time.Second)/time.Second)))
+	if w.standsBy(n) {
+		count = 1
+	} else if period == pace.RestPeriod {
+		count = min(count, briefsPerHost)
+	}
 	challenge := Challenge{Incarnation: latest.Incarnation, Brief: true}
 	if blocks := latest.Height - from; blocks <= uint64(count) {
 		for height := range blocks {

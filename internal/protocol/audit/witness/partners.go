@@ -45,10 +45,10 @@ type partner struct {
 	found           core.Path     // A path that a flood has found.
 }
 
-// pathAround returns a shortest path to a host that avoids a neighbour and all quarantined hosts, or nil.
+// pathAround returns a cheapest path to a host that avoids a neighbour and all quarantined hosts, or nil.
 func (w *Witness) pathAround(n *neighbour, to core.HostID) core.Path {
 	if n.around == nil {
-		tree := w.without(n.host).BFS(int(w.env.Self))
+		tree := w.without(n.host).Cheapest(int(w.env.Self), w.env.Manifest().Mesh().Cost)
 		n.around = map[core.HostID]core.Path{}
 		for _, host := range slices.Concat(w.env.Manifest().Neighbours(n.host), w.witnesses(n.host)) {
 			n.around[host] = route.Hosts(tree.Path(int(host)))
@@ -173,10 +173,16 @@ func (w *Witness) flood(n *neighbour, p *partner, kind byte, reach int) bool {
 		w.tryDetour(n, p)
 		return false
 	}
-	tree := w.without(n.host).BFS(int(w.env.Self))
+	around := w.without(n.host)
+	tree, inside := around.BFS(int(w.env.Self)), make([]bool, around.Len())
+	for _, v := range tree.Order {
+		inside[v] = tree.Distance[v] <= (tree.Distance[p.host]+4)*reach
+	}
+	// No way leads through a dead end, and its links may be thin.
+	around.TrimDeadEnds(inside, func(v int) bool { return v == int(w.env.Self) || v == int(p.host) })
 	var scope wire.Bits
 	for _, v := range tree.Order {
-		if tree.Distance[v] <= (tree.Distance[p.host]+4)*reach {
+		if inside[v] {
 			scope.Add(v)
 		}
 	}

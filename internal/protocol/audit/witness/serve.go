@@ -131,6 +131,14 @@ func (w *Witness) fetched(f fetch) {
 	}
 }
 
+// pageGap is longer on a host that has little time to spare.
+func (w *Witness) pageGap() time.Duration {
+	if w.env.MailHold() > 0 {
+		return packetGap
+	}
+	return fetchGap
+}
+
 func (w *Witness) serveFetch() {
 	if w.fetching || len(w.fetches) == 0 {
 		return
@@ -145,7 +153,7 @@ func (w *Witness) serveFetch() {
 		} else {
 			w.answer(f.back, f.id, encodePage(page))
 		}
-		w.env.After(fetchGap, func() {
+		w.env.After(w.pageGap(), func() {
 			w.fetching = false
 			w.serveFetch()
 		})

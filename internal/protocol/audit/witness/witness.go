@@ -56,6 +56,7 @@ type Witness struct {
 	Stopwatch func() (stop func() time.Duration)
 
 	env     *core.Env
+	relay   *relay.Relay
 	cost    Cost
 	origins pace.Allowances[core.Inlet]
 	// own holds this host's latest headers, by height. Replays read it beside the loop.
@@ -82,7 +83,7 @@ type Witness struct {
 // New makes the host a witness, and has it log what r builds.
 func New(env *core.Env, r *relay.Relay) *Witness {
 	w := &Witness{
-		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
+		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env, relay: r,
 		origins: pace.Allowances[core.Inlet]{}, drawn: map[core.HostID][]core.HostID{},
 		neighbours: core.PerKey[*neighbour](env), wards: core.PerKey[*[]Span](env), oldCheckpoints: pace.Allowances[[2]core.HostID]{},
 		requests: request.NewMatcher(env, maxAnswer), refusals: core.PerKey[*refusal](env), server: server{askers: core.PerKey[*asker](env)},
@@ -122,8 +123,11 @@ func (w *Witness) receive(packet core.Packet) {
 		w.requests.Receive(packet) // It needs an ID that we chose, so it needs no allowance.
 		return
 	}
-	admitted := (!packet.Flooded || kind == PacketHead || kind == PacketLastSearch) && w.origins.Take(packet.Inlet(), w.env.Now(), packetGap, packetBurst)
-	if !admitted {
+	if packet.Flooded && kind != PacketHead && kind != PacketLastSearch {
+		return
+	}
+	// Fetches have a line of their own, which bounds them. One that is dropped costs an audit seconds.
+	if kind != PacketFetch && !w.origins.Take(packet.Inlet(), w.env.Now(), packetGap, packetBurst) {
 		return
 	}
 	defer w.charge(w.Stopwatch())

@@ -82,7 +82,7 @@ func (c *Channel) wayFor(path core.Path, now time.Duration) *way {
 	if out.full() {
 		window = leastWindow // It may lead through the same queue.
 	}
-	out.ways = append(out.ways, &way{path: path, window: window, heardAt: now})
+	out.ways = append(out.ways, newWay(c.set.env.Manifest(), path, window, now))
 	return out.ways[len(out.ways)-1]
 }
 
@@ -138,7 +138,12 @@ func (c *Channel) lookForWays(now time.Duration) {
 		routes.Lost(best.path)
 	}
 	path := routes.Path(c.Host)
-	out.trial, out.preferred = nil, path
+	// All of a host's channels may wait in one queue, and trials could be most of what the light ones send.
+	if out.preferred = path; poor && gap > 0 && !out.behind && out.awaitsAnswer(now-best.roundTrip(now)) {
+		out.trialAt = now
+		return
+	}
+	out.trial = nil
 	if poor && (path == nil || out.wayOf(path) != nil) {
 		path, out.trialAt = routes.Detour(best.path), now
 	}
@@ -146,6 +151,11 @@ func (c *Channel) lookForWays(now time.Duration) {
 		out.trial, out.trialAt = path, now
 		c.set.env.Net.Send(path, core.PortMail, core.ClassMessage, c.question(first, end, now))
 	}
+}
+
+// awaitsAnswer reports whether a question that was asked since some time has had none.
+func (f *finder) awaitsAnswer(since time.Duration) bool {
+	return slices.ContainsFunc(f.questions, func(q question) bool { return q.sent > since && len(q.answered) == 0 })
 }
 
 // question seals a stretch of the flight, in a packet whose copies each get an answer.

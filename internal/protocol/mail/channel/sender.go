@@ -40,6 +40,16 @@ func (c *Channel) Limited() (since time.Duration, ok bool) {
 	return c.out.mendedAt, c.out.outage == nil && c.out.full()
 }
 
+// Room returns the declared bytes a second of the widest working path that has a slow line, or 0.
+func (c *Channel) Room() (room int) {
+	for _, w := range c.out.ways {
+		if !w.silent {
+			room = max(room, w.room)
+		}
+	}
+	return room
+}
+
 // Down returns for how long this epoch has had no working path, in all.
 func (c *Channel) Down(now time.Duration) time.Duration {
 	if d := c.out.outage; d != nil {
@@ -138,7 +148,7 @@ func (c *Channel) isOpen(w *way, now time.Duration) bool {
 	if len(flight) == 0 || w.flying == 0 && (w.queued == 0 || flight[0].lost()) {
 		return true
 	}
-	return w.flying < w.limit(now) && (c.out.behind || now >= c.out.cutAt+max(w.queueing(now), 3*w.held/4))
+	return w.flying < w.limit(now) && (c.out.behind || flight[0].lost() || now >= c.out.cutAt+max(w.queueing(now), 3*w.held/4))
 }
 
 // Press has each packet answered at once until some time, so that a path which fails is soon left.
@@ -237,6 +247,12 @@ func (c *Channel) timeoutOf(w *way) time.Duration {
 	oldest := c.out.flight[slices.IndexFunc(c.out.flight, func(s segment) bool { return s.way == w })]
 	// A host that is short of time holds a packet on its way out, and the answer on its way in. No path is to blame for that.
 	limit := max(w.timeLimit(), minTimeout+min(2*c.set.env.MailHold(), c.patience()/2))
+	// Its ways mostly share a link, so a queue that one has just shown may hold this one's packets too.
+	for _, other := range c.out.ways {
+		if other != w && other.heardAt > c.set.env.Now()-idleWay {
+			limit = max(limit, 3*min(other.smooth, c.patience())/2)
+		}
+	}
 	return min(w.heardAt+limit, oldest.sentAt+max(3*c.patience()/2, 5*w.smooth/4)) + oldest.patience
 }
 
@@ -278,6 +294,7 @@ func (c *Channel) giveUp(w *way, now time.Duration) {
 		c.in.back = nil
 	}
 	c.set.env.Routes.Lost(w.path)
+	c.set.env.Routes.Missed(w.path)
 	// A way that has stood idle meanwhile may lead through the same queue, and must answer a try like any other path.
 	if !slices.ContainsFunc(c.out.ways, func(other *way) bool { return !other.silent && (other.flying > 0 || other.heardAt > w.heardAt) }) {
 		for _, other := range c.out.ways {
@@ -326,6 +343,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		if out.lose(w, p.echoSerial) {
 			w.shunnedUntil = now + memory
 			c.set.env.Routes.Lost(w.path)
+			c.set.env.Routes.Missed(w.path)
 		}
 	}
 	// Waking sends any acknowledgement that is owed, so do it only if there is more to send.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -26,6 +27,9 @@ const (
 // way is a path that a channel uses, with a window of its own.
 type way struct {
 	path core.Path
+	// By the manifest, its narrowest slow line carries room bytes a second, and a first segment's round trip takes declared.
+	room     int
+	declared time.Duration
 	// window bounds flying, the cost of the segments that are neither acknowledged nor taken for lost.
 	window, flying int
 	// former is the window at which it fell silent with no queue on it, until it next answers without one.
@@ -67,6 +71,18 @@ type departure struct {
 	alone  bool
 }
 
+func newWay(m *manifest.Manifest, path core.Path, window int, now time.Duration) *way {
+	w := &way{path: path, window: window, heardAt: now}
+	for i := 1; i < len(path); i++ {
+		line := m.Line(path[i-1], path[i])
+		w.declared += line.Time(leastWindow) + line.Delay
+		if paced := line.Paced(); paced > 0 {
+			w.room = min(cmp.Or(w.room, paced), paced)
+		}
+	}
+	return w
+}
+
 // ticks is about what the hosts on a path add to a round trip, once they are busy.
 func ticks(path core.Path) time.Duration { return time.Duration(len(path)-1) * core.TickGap }
 
@@ -102,7 +118,7 @@ func (w *way) price(now time.Duration) time.Duration {
 // timeLimit is the wait for an answer that is sent at once.
 func (w *way) timeLimit() time.Duration {
 	if w.smooth == 0 {
-		return 2*minTimeout + ticks(w.path) + max(2*w.held, w.lag)
+		return 2*minTimeout + w.declared + ticks(w.path) + max(2*w.held, w.lag)
 	}
 	return max(w.smooth+max(4*w.spread, w.smooth/2, 2*w.held, w.lag), minTimeout)
 }

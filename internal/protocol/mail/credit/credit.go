@@ -18,6 +18,8 @@ const (
 	reopenShare = 2
 	// Through a burst, a path is trusted to come back to headroom times what it has carried over usualMemory, up to now or to when the lane fell behind.
 	headroom, usualMemory = 2, 8 * time.Second
+	// All flows burst together, so what a path carries meanwhile says little. It is also trusted with one part in roomPart of its declared rate.
+	roomPart = 8
 )
 
 // Credit is what a path has lately carried for a lane, and for how long the lane had to wait for that.
@@ -37,6 +39,8 @@ type Credit struct {
 	reopening time.Duration
 	// expiry is that of the lane's last message.
 	expiry time.Duration
+	// measured says that bytes has come to a whole flight. Until then it holds what was sent before the lane fell behind, or nothing.
+	measured bool
 	// Flying is what the channel has taken, and is not acknowledged.
 	Flying int
 }
@@ -91,14 +95,16 @@ func (c *Credit) Fade(path Path, behind bool, now time.Duration) {
 }
 
 // Rate returns the bytes that the path carries in a second, and how many may wait with a message of some expiry. It is false if nothing shows the path to be the limit.
-func (c *Credit) Rate(expiry time.Duration) (rate, most float64, proved bool) {
+// room is what the path is declared to carry, or 0.
+func (c *Credit) Rate(expiry time.Duration, room int) (rate, most float64, proved bool) {
 	c.expiry = expiry
+	c.measured = c.seconds >= leastProof.Seconds() && (c.measured || c.bytes >= float64(c.Flying))
 	burst, share := burstShare*expiry.Seconds(), steadyShare
-	if c.seconds < leastProof.Seconds() || c.reopening > 0 || (c.at-c.earnedAt).Seconds() > burst {
+	if !c.measured || c.reopening > 0 || (c.at-c.earnedAt).Seconds() > burst {
 		return 0, 0, false
 	}
 	if rate = c.bytes / c.seconds; (c.at - c.burstFrom).Seconds() <= burst {
-		rate, share = max(rate, headroom*max(c.usual, c.before)/usualMemory.Seconds()), burstShare
+		rate, share = max(rate, headroom*max(c.usual, c.before)/usualMemory.Seconds(), float64(room)/roomPart), burstShare
 	}
 	return rate, Least + rate*share*expiry.Seconds(), true
 }

@@ -173,6 +173,23 @@ func TestLargeMessagesInALightFlowLeadToNoRefusalOnASlowPath(t *testing.T) {
 	}
 }
 
+func TestPathIsNotCalledFullBeforeItHasAnsweredTheBacklog(t *testing.T) {
+	const expiry = 6 * time.Second
+	for delay, size := range map[time.Duration]int{20 * time.Millisecond: 50 << 10, 150 * time.Millisecond: 100 << 10} {
+		for seed := range 3 {
+			w := newWorld(t, "a-b b-c", uint64(1+seed))
+			for step := range 300 {
+				w.Link(w.Host("b").ID, w.Host("c").ID).Delay = delay + time.Duration((step+seed)%7*50)*time.Millisecond
+				if w.agent("a").send(w.agent("c"), 200, expiry); step%100 == 50 {
+					w.agent("a").sendMany(w.agent("c"), 2, size, expiry)
+				}
+				w.Run(100 * time.Millisecond)
+			}
+			w.await(expiry, mailbox.Consumed, w.all()...)
+		}
+	}
+}
+
 // Answers keep coming, so there is no timeout, and no later packet shows the earlier ones to be overtaken.
 func TestBurstInATricklingPathGoesAgainByAnother(t *testing.T) {
 	const expiry = 8 * time.Second
@@ -186,14 +203,13 @@ func TestBurstInATricklingPathGoesAgainByAnother(t *testing.T) {
 }
 
 // Sixty flows lose their path at once. The other has room for them, but not for tries, copies and probes without end.
-func TestLookingForPathsDoesNotFillTheOneThatIsLeft(t *testing.T) {
-	tooltest.Slow(t)
-	const expiry, side = 8 * time.Second, 8
+func lookForPaths(t *testing.T, seed uint64, expiry time.Duration) *world {
+	const side = 8
 	edges := "west-dropper dropper-east west-p p-q q-east"
 	for i := range side {
 		edges += fmt.Sprintf(" w%[1]d-west w%[1]d-w%[2]d e%[1]d-east e%[1]d-e%[2]d", i, (i+1)%side)
 	}
-	w := newWorld(t, edges, 1)
+	w := newWorld(t, edges, seed)
 	w.Link(w.Host("p").ID, w.Host("q").ID).BytesPerSecond = 160_000
 	dropper := w.Host("dropper").ID
 	for step := range 40 {
@@ -205,7 +221,15 @@ func TestLookingForPathsDoesNotFillTheOneThatIsLeft(t *testing.T) {
 			w.Run(500 * time.Millisecond / (side * side))
 		}
 	}
-	if consumed := wantNoneExpired(w, expiry); consumed < 0.75 {
-		t.Errorf("only %.2f was consumed", consumed)
+	return w
+}
+
+func TestLookingForPathsDoesNotFillTheOneThatIsLeft(t *testing.T) {
+	tooltest.Slow(t)
+	const expiry = 8 * time.Second
+	for seed := range uint64(32) {
+		if consumed := wantNoneExpired(lookForPaths(t, 1+seed, expiry), expiry); consumed < 0.75 {
+			t.Errorf("only %.2f was consumed", consumed)
+		}
 	}
 }

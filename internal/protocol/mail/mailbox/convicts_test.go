@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // lastResort is a router after a partition, which has left all honest paths suspect. It names another until that has failed too.
@@ -39,4 +40,23 @@ func TestProofsThatKeepComingHoldNoFlowOnADeadPath(t *testing.T) {
 		a.Do(func(*node.Node) { env.StandingChanged.Fire() })
 	}
 	w.await(0, mailbox.Consumed, m)
+}
+
+// A host with a new disk holds back other hosts' messages until it has heard of all culprits. Here it never does.
+func TestStoredGapHoldsUpNoMessageWithinAHostThatHearsNobody(t *testing.T) {
+	w := newWorld(t, "a-b a-c a-d c-d", 1)
+	a := w.agent("a")
+	for _, h := range w.Hosts[1:] {
+		h.Crash()
+	}
+	restart(a.host, sim.NewDisk())
+	a.absent = true
+	w.Run(5 * time.Second)
+	brief, lasting := a.send(a, 20, 21*time.Millisecond), a.send(a, 20, time.Hour) // The first expires before it leaves.
+	w.Run(30 * time.Second)
+	restart(a.host, nil)
+	a.absent = false
+	if w.await(20*time.Second, mailbox.Consumed, lasting); !brief.inGap || a.host.Node.Quarantine.Informed() {
+		t.Errorf("the first message is in a gap: %v; the host is informed: %v", brief.inGap, a.host.Node.Quarantine.Informed())
+	}
 }

@@ -33,7 +33,7 @@ func (l *outLane) congested(r *outRun) error {
 	l.peer.collect(r.takenAt)
 	l.fade(r.takenAt)
 	c := &l.credit
-	rate, most, proved := c.Rate(r.Deadline - r.takenAt)
+	rate, most, proved := c.Rate(r.Deadline-r.takenAt, l.peer.channel.Room())
 	if !proved || l.paused {
 		return nil
 	}

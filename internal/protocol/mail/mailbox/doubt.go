@@ -151,8 +151,9 @@ func (m *Mailbox) judgeKey(r *inRun) {
 }
 
 // mayBeCulprits reports whether a run must wait because this host has a blank store, and so may have forgotten a proof against its sender.
+// A blank has no payload to keep back, and is stored without its sender's key.
 func (m *Mailbox) mayBeCulprits(r *inRun) bool {
-	return !m.env.Standing.Informed() && r.key != m.env.Signer.Public()
+	return r.blank == 0 && !m.env.Standing.Informed() && r.key != m.env.Signer.Public()
 }
 
 func (m *Mailbox) offerAll() {

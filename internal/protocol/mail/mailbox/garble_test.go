@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var garbage = map[string]string{
@@ -23,6 +24,7 @@ func (a *agent) garble(to *agent, data string) {
 }
 
 func TestBadRecordLosesAndRepeatsNothing(t *testing.T) {
+	tooltest.Slow(t)
 	for name, data := range garbage {
 		t.Run(name, func(t *testing.T) {
 			for _, lossShare := range []float64{0, 0.2} {

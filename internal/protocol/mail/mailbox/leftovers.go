@@ -123,10 +123,11 @@ func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers), los
 			open, m.inquiries[q.id] = append(open, q), q
 		}
 	}
-	ends := m.env.Now() + inquiryWait
+	stepsLeft := int(inquiryWait / inquiryStep) // By the clock, a stall of this host would pass for the others' silence.
 	var step func()
 	step = func() {
-		over := m.env.Now() >= ends
+		over := stepsLeft == 0
+		stepsLeft--
 		var found []Leftovers
 		open = slices.DeleteFunc(open, func(q *inquiry) bool {
 			q.cleared = q.cleared || m.env.Manifest().Number >= next.Number // A neighbour has brought it meanwhile.

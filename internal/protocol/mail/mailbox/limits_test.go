@@ -13,6 +13,7 @@ import (
 
 // Each story must pass without its fault.
 func TestKnownIssuesShowOnlyWithTheirFaults(t *testing.T) {
+	tooltest.Slow(t)
 	for _, each := range []struct {
 		bug, symptom string
 		story        func(t *testing.T, fault bool)

@@ -58,12 +58,12 @@ func expireBehindSlowAnswers(t *testing.T, delay time.Duration) {
 	mesh.Run(8 * time.Second)
 }
 
-// About one seed in twelve fails. The sweep begins with one that has, and stops at the first.
+// About one seed in thirty fails. The sweep begins with one that has, and stops at the first.
 func TestFlowsCrossRingsInTimeWhateverTheSeed(t *testing.T) {
 	tooltest.Heavy(t)
 	t.Parallel()
 	tooltest.ExpectFailure(t, "KL3", "a message from host")
-	for seed := uint64(3); seed < 39 && !t.Failed(); seed++ {
+	for seed := uint64(25); seed < 85 && !t.Failed(); seed++ {
 		crossRings(t, seed)
 	}
 }

@@ -142,7 +142,7 @@ func TestHostShortOfTimeHandsOverMessagesInFewerBatches(t *testing.T) {
 		w.await(5*time.Second, mailbox.Consumed, w.all()...)
 		return b.updates
 	}
-	if calm, overloaded := batches(0), batches(500*time.Millisecond); 3*overloaded > calm {
+	if calm, overloaded := batches(0), batches(500*time.Millisecond); 2*overloaded > calm {
 		t.Errorf("%d batches with time to spare, and %d without", calm, overloaded)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -66,8 +67,13 @@ const session = 7
 
 func newWorld(t *testing.T, edges string, seed uint64) *world {
 	t.Helper()
+	return newWorldOf(t, sim.Layout(edges), seed)
+}
+
+func newWorldOf(t *testing.T, body manifest.Body, seed uint64) *world {
+	t.Helper()
 	w := &world{t: t}
-	w.Mesh = sim.New(sim.Options{Body: sim.Layout(edges), Seed: seed, Build: func(env *core.Env) *node.Node {
+	w.Mesh = sim.New(sim.Options{Body: body, Seed: seed, Build: func(env *core.Env) *node.Node {
 		n := node.New(env)
 		receive := env.Ports[core.PortMail]
 		env.Ports[core.PortMail] = func(p core.Packet) {

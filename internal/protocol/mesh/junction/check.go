@@ -1,128 +1,233 @@
 package junction
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 const (
 	// maxBatch bounds the signatures that are checked at once, and so what one forgery can spoil.
 	maxBatch = 128
-	// allowanceDepth is how much of an origin's allowance may come at once.
+	// allowanceDepth is how much of a signer's allowance may come at once.
 	allowanceDepth = 2 * time.Second
-	// forgeryCost is how long an inlet's bundles are ignored after a forgery, and forgeryDepth how much of that is let off.
+	// forgeryCost is how long a way's parcels are ignored after a forgery, and forgeryDepth how much of that is let off.
 	forgeryCost, forgeryDepth = 50 * time.Millisecond, 500 * time.Millisecond
+	// A junction checks one in 1<<sampleBits of the bodies that are neither for itself nor straight from their docket's signer.
+	sampleBits = 6
 )
 
-// check verifies bundles together, but for those of a sender that has lied.
-func (s *sorter) check(due []*bundle) {
-	for len(due) > 0 {
+// charge is a proof that is to be reported.
+type charge struct {
+	against core.HostID
+	proof   core.Proof
+}
+
+// checkNews verifies items together, but for those of a sender that has lied.
+func (s *sorter) checkNews() {
+	for due := s.news; len(due) > 0; {
 		size := 1
 		for size < min(len(due), maxBatch) && !s.doubts(due[0].parcel.by) && !s.doubts(due[size].parcel.by) {
 			size++
 		}
-		batch, checks := s.screen(due[:size])
-		s.judge(batch, s.mesh.manifest.Suite.VerifyBatch(checks))
+		s.checkTogether(due[:size])
 		due = due[size:]
 	}
+	clear(s.news)
+	s.news = s.news[:0]
 }
 
 func (s *sorter) doubts(w *way) bool {
 	return w.forgeries != 0 || len(w.path) > 0 && s.quarantined.Has(int(w.end()))
 }
 
-// screen returns the bundles that are worth a check, and those checks.
-func (s *sorter) screen(batch []*bundle) ([]*bundle, []keys.Signed) {
-	checks := make([]keys.Signed, 0, len(batch))
-	batch = slices.DeleteFunc(batch, func(b *bundle) bool {
-		if b.parcel.by.isMuted(s.now) {
-			s.skipped = true
-			b.release()
-			return true
-		}
-		statement := b.Statement()
-		signed, err := statement.Signed(s.chain)
-		if err != nil {
-			s.blame(b)
-		}
-		if err != nil || !s.mesh.manifest.Trusts(b.Host, signed.Key) { // Nobody would pay for the check of a retired key.
-			b.release()
-			return true
-		}
-		b.checked, checks = &checked{&statement, signed.Key}, append(checks, signed)
-		return false
-	})
-	return batch, checks
-}
-
-func (s *sorter) judge(batch []*bundle, verdicts []bool) {
-	s.stats.Checked += uint64(len(batch))
-	for i, b := range batch {
-		if b.release(); !verdicts[i] {
-			s.blame(b)
+// checkTogether keeps each copy of an item apart until one has passed, or a liar could stop any by sending it first, behind forgeries.
+func (s *sorter) checkTogether(batch []*item) {
+	var checks checks
+	var due []*item
+	for _, it := range batch {
+		if it.parcel.by.isMuted(s.now) || s.isSpent(it) {
 			continue
 		}
-		by := b.parcel.by
-		by.spent.Spend(b.Host, s.now, s.mesh.price(len(b.Raw)))
-		by.limitsUntil = max(by.limitsUntil, s.now+by.spent[b.Host].Debt(s.now)-allowanceDepth)
-		if b.Incarnation.Compare(b.origin.incarnation) > 0 {
-			s.strangers = append(s.strangers, b)
+		if it.docket != nil {
+			it.statement = new(it.docket.Statement())
 		} else {
-			s.admit(b)
+			it.statement = new(it.bodies[0].Statement())
+		}
+		signed, err := it.statement.Signed(s.chain)
+		if err != nil {
+			s.blame(it)
+		} else if s.mesh.manifest.Trusts(it.Host, signed.Key) { // Nobody would pay for the check of a retired key.
+			due = append(due, it)
+			checks.add(signed)
+		}
+	}
+	s.verify(&checks)
+	for i, it := range due {
+		key, sound := checks.result(i)
+		if !sound {
+			s.blame(it)
+			continue
+		}
+		if it.docket == nil {
+			it.bodies[0].batch, it.bodies[0].key = it.statement, key
+		}
+		it.parcel.by.spend(it, s.now)
+		if it.Incarnation.Compare(it.stream.incarnation) > 0 {
+			s.strangers = append(s.strangers, it)
+		} else {
+			s.admit(it)
 		}
 	}
 }
 
-// blame charges a forgery to the way that it came by, and has its sender convicted. That fails
-// only if the sender has spoilt its own seal or has a true waybill, and so has sent nothing but noise.
-func (s *sorter) blame(b *bundle) {
-	s.stats.Forged++
-	if !b.parcel.by.isMuted(s.now) && !s.mayBeExcused(b) {
-		s.forgeries = append(s.forgeries, b)
-	}
-	b.parcel.by.forgeries.Spend(s.now, forgeryCost)
+// checks is a batch of signatures, in which copies share a check.
+type checks struct {
+	distinct []keys.Signed
+	places   []int
+	verdicts []bool
 }
 
-// mayBeExcused judges a plea only under the present manifest. Any other is the sender's choice, and would have to be rebuilt.
-func (s *sorter) mayBeExcused(b *bundle) bool {
-	if b.Manifest != s.mesh.manifest.Number {
-		return b.parcel.Pleads(&b.Bundle)
+func (c *checks) add(signed keys.Signed) {
+	place := slices.Index(c.distinct, signed)
+	if place < 0 {
+		place, c.distinct = len(c.distinct), append(c.distinct, signed)
 	}
-	excused, err := b.parcel.Excused(s.chain, &b.Bundle)
-	return excused || err != nil
+	c.places = append(c.places, place)
+}
+
+// result is that of the signature that was added as number i.
+func (c *checks) result(i int) (key keys.Public, sound bool) {
+	return c.distinct[c.places[i]].Key, c.verdicts[c.places[i]]
+}
+
+func (s *sorter) verify(c *checks) {
+	if s.stats.Checked += uint64(len(c.distinct)); len(c.distinct) > 0 {
+		c.verdicts = s.mesh.manifest.Suite.VerifyBatch(c.distinct)
+	}
+}
+
+// blame charges a false item to the way that it came by, and has the parcel's sealer convicted.
+func (s *sorter) blame(it *item) {
+	s.stats.Forged++
+	p := it.parcel
+	if !p.by.isMuted(s.now) && !s.quarantined.Has(int(p.seal.Origin)) {
+		s.charges = append(s.charges, charge{p.seal.Origin, block.FalseParcel(p.raw, p.seal, it.number)})
+	}
+	p.by.forgeries.Spend(s.now, forgeryCost)
 }
 
 // meet is admit for a stranger, once the host has said whether its incarnation is live.
-func (s *sorter) meet(b *bundle, live bool) {
-	if o := b.origin; b.Incarnation.Compare(o.incarnation) > 0 {
-		if o.newest > 0 {
-			*o = origin{spent: o.spent}
-		}
-		o.incarnation, o.ended = b.Incarnation, !live
+func (s *sorter) meet(it *item, live bool) {
+	if o := it.stream; it.Incarnation.Compare(o.incarnation) > 0 {
+		*o = stream{incarnation: it.Incarnation, ended: !live, spent: o.spent, queued: o.queued}
 	}
-	s.admit(b)
+	s.admit(it)
 }
 
-// admit delivers and spreads a bundle whose signature is good. Only now does it count as seen, or cost its origin anything.
-func (s *sorter) admit(b *bundle) {
-	o := b.origin
-	if s.mesh.isSpent(&b.Bundle, o) {
+// admit takes an item whose signature is good. Only now does it count as seen, or cost its signer anything.
+func (s *sorter) admit(it *item) {
+	if s.isSpent(it) {
 		return
 	}
-	o.seen.Add(b.Sequence)
-	o.newest = max(o.newest, b.Sequence)
-	if b.mine {
-		s.taken = append(s.taken, b)
-	}
+	o, sender := it.stream, it.parcel.seal
+	o.seen.Add(it.Sequence)
+	it.parcel, s.admitted = nil, append(s.admitted, it)
+	s.keep(it)
 	switch {
-	// A host that is no junction is sent others' bundles only by one that has another manifest, and then stands in.
-	case b.mine && !s.mesh.isJunction:
-	case o.spent.Debt(s.now) < allowanceDepth:
-		o.spent.Spend(s.now, s.mesh.price(len(b.Raw)))
-		s.spread(b)
-	default:
+	// A host that is no junction is taken for one only by a sender with another manifest, and then stands in.
+	case !s.mesh.isJunction && sender.Manifest == s.mesh.manifest.Number:
+	case s.spentBy(it).Debt(s.now) >= allowanceDepth:
 		s.stats.Limited++
+	case it.docket == nil:
+		o.spent.Spend(s.now, it.price)
+		s.hand(it.bodies[0])
+	default:
+		for _, b := range it.bodies {
+			b.passed = true
+		}
+		s.spread(it)
 	}
+}
+
+// listed is a body, and an item that holds it.
+type listed struct {
+	*body
+	in *item
+}
+
+// checkBodies checks what this host is to take. It also checks all that a docket's signer has sent here itself, which
+// convicts a lone forger at once, and a sample of the rest, which soon convicts one whose neighbours cover for it.
+func (s *sorter) checkBodies() {
+	var due []listed
+	for _, it := range s.admitted {
+		for _, b := range it.bodies {
+			if s.takes(b) || b.batch == nil && (it.firstHand || s.samples(b)) {
+				due = append(due, listed{b, it})
+			}
+		}
+	}
+	for batch := range slices.Chunk(due, maxBatch) {
+		s.checkListed(batch)
+	}
+	clear(s.admitted)
+	s.admitted = s.admitted[:0]
+}
+
+func (s *sorter) samples(b *body) bool {
+	return binary.LittleEndian.Uint64(b.sum[:])*s.secret>>(64-sampleBits) == 0
+}
+
+// takes reports whether a body is for this host, and new, and within its voter's allowance.
+func (s *sorter) takes(b *body) bool {
+	return b.mine && !b.taken && (int(b.Host) >= len(s.origins) || s.origin(b.Host).fed.Debt(s.now) < allowanceDepth)
+}
+
+func (s *sorter) checkListed(batch []listed) {
+	var checks checks
+	var due []listed
+	var statements []*core.Statement
+	for _, l := range batch {
+		if l.batch != nil || l.in.stream.ended {
+			continue
+		}
+		if l.malformed {
+			s.convict(l)
+			continue
+		}
+		statement := l.Statement()
+		if signed, err := statement.Signed(s.chain); err != nil {
+			s.convict(l)
+		} else if s.mesh.manifest.Trusts(l.Host, signed.Key) {
+			due, statements = append(due, l), append(statements, &statement)
+			checks.add(signed)
+		}
+	}
+	s.verify(&checks)
+	for i, l := range due {
+		if key, sound := checks.result(i); sound {
+			l.batch, l.key = statements[i], key
+		} else {
+			s.convict(l)
+		}
+	}
+	for _, l := range batch {
+		if l.batch != nil && s.takes(l.body) {
+			s.origin(l.Host).fed.Spend(s.now, s.mesh.bundlePrice(l.body))
+			l.taken, s.taken = true, append(s.taken, l.body)
+		}
+	}
+}
+
+// convict charges a false body to its docket's signer. It costs the way nothing, since an honest junction may have passed it on.
+func (s *sorter) convict(l listed) {
+	s.stats.Forged++
+	if !l.in.stream.ended {
+		s.charges = append(s.charges, charge{l.in.Host, block.FalseDocket(l.in.docket.Raw, l.Raw)})
+	}
+	l.in.spoilt, l.in.stream.ended = true, true
 }

@@ -1,6 +1,6 @@
-// Package junction floods small signed bundles cheaply. Only the manifest's junctions check them and drop
-// repeats. Between junctions they travel as ordinary routed packets, many to a parcel, which the hosts
-// of a chain relay unread. A bundle reaches each host that it is for if any honest path does.
+// Package junction floods small signed bundles cheaply. A voter sends its bundle to the first junction each way, which
+// checks it and lists it in a signed docket. Dockets then flood from junction to junction, whole, in sealed parcels that the
+// hosts of a chain relay unread. A bundle reaches each host that it is for if any honest path does. journal/dockets.md has the argument.
 package junction
 
 import (
@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 )
 
 const (
@@ -24,17 +26,26 @@ const (
 	maxStride = 6
 )
 
+// Reach is the part of the mesh that a reply may cross. It never changes, and can be compared.
+type Reach interface{ Crosses(a, b core.HostID) bool }
+
+// Want says that a host may still want something of a payload, by the links of a Reach, or by any if that is nil.
+type Want struct {
+	Host  core.HostID
+	Reach Reach
+}
+
 // Reader is the core whose payloads the bundles hold.
 type Reader interface {
 	// Refresh comes before each batch. For may then run beside the loop, so it must go by what was known at that time.
 	Refresh()
-	// For appends the hosts that may still want something of a payload, whose signature may not have been checked.
-	For(payload []byte, hosts []core.HostID) []core.HostID
+	// For appends who wants a voter's payload, whose signature may not have been checked.
+	For(voter core.HostID, payload []byte, wants []Want) []Want
 	// Take is given a payload that is for this host, with the batch by which its origin signed it.
 	Take(batch *core.Statement, payload []byte)
 }
 
-// Stats counts the bundles of other hosts since this one started.
+// Stats counts the bundles and dockets of other hosts since this one started.
 type Stats struct {
 	// Checked had their signatures checked, and the Forged ones failed. Limited were over an allowance.
 	Checked, Forged, Limited uint64
@@ -56,14 +67,14 @@ type Flooder struct {
 	rekeyed         []core.HostID
 	standingChanged bool
 
-	alarm  *core.Alarm
-	nextAt time.Duration
+	alarm, tidier *core.Alarm
+	nextAt        time.Duration
 }
 
 // New makes a flooder that receives on env's PortBundles.
 func New(env *core.Env, reader Reader) *Flooder {
-	f := &Flooder{env: env, sorter: sorter{reader: reader}, standingChanged: true}
-	f.alarm = core.NewAlarm(env, func() {})
+	f := &Flooder{env: env, sorter: sorter{reader: reader, fresh: map[keys.Hash]*body{}}, standingChanged: true}
+	f.alarm, f.tidier = core.NewAlarm(env, func() {}), core.NewAlarm(env, f.tidy)
 	env.Ports[core.PortBundles] = f.receive
 	env.Idle.Watch(f.runIfDue)
 	env.Started.Watch(f.prepare)
@@ -86,8 +97,25 @@ func (f *Flooder) Flood(leaves, payload []byte) {
 	f.own = append(f.own, block.NewBundle(f.env.Author(), f.sequence, leaves, payload))
 }
 
-// prepare spares the first round of an attack the work on the graph.
-func (f *Flooder) prepare() { f.env.Later(func() { f.fit() }) }
+// prepare spares the first rounds of an attack the work on the graph, and on the keys of the dockets that they will bring.
+func (f *Flooder) prepare() {
+	f.env.Later(func() {
+		if m, self := f.fit(), f.env.Self; m.isJunction && m.hasBeat {
+			f.env.Work(core.Lengthy, func() { m.manifest.Suite.Favour(m.fellowKeys(self)) }, func() {})
+		}
+	})
+}
+
+// fellowKeys returns those of the other junctions in this host's part of the mesh. It may run beside the loop.
+func (m *mesh) fellowKeys(self core.HostID) (fellows []keys.Public) {
+	home := scope.Of(m.manifest).Home(self)
+	for v := range m.junctions.All() {
+		if host := core.HostID(v); host != self && home.Has(host) && m.manifest.Active(host) {
+			fellows = append(fellows, m.manifest.Hosts[host].Key)
+		}
+	}
+	return fellows
+}
 
 // fit returns the mesh of the newest manifest.
 func (f *Flooder) fit() *mesh {
@@ -98,27 +126,36 @@ func (f *Flooder) fit() *mesh {
 }
 
 func (f *Flooder) receive(p core.Packet) {
-	if p.Flooded || len(p.Payload) > block.MaxParcel {
+	if p.Seal == nil || len(p.Payload) > block.MaxParcel {
 		return
 	}
 	if by := f.fit().wayOf(p.Path); by.waiting < maxWaiting {
 		by.waiting += max(len(p.Payload), leastBytes)
-		// The copy lets go of the frame, which may be far larger.
-		f.parcels = append(f.parcels, &parcel{sender: p.Origin, payload: slices.Clone(p.Payload), by: by, at: f.env.Now()})
+		raw := slices.Clone(p.Raw) // The copy lets go of the frame, which may be far larger.
+		f.parcels = append(f.parcels, &parcel{seal: p.Seal, raw: raw, payload: raw[len(raw)-len(p.Payload):], by: by})
 	}
 }
 
-func (f *Flooder) hasWork() bool {
-	return !f.sorting && len(f.parcels)+len(f.own)+len(f.sorter.backlog) > 0
+// dueAt returns when the next batch is due, if there is anything for one to do.
+func (f *Flooder) dueAt() (at time.Duration, due bool) {
+	switch s, fresh := &f.sorter, len(f.parcels)+len(f.own) > 0; {
+	case f.sorting:
+		return 0, false
+	case fresh && f.env.Cores() >= slowCores:
+		return 0, true
+	case fresh || len(s.backlog)+len(s.admitted) > 0:
+		return f.nextAt, true
+	default:
+		return s.clerk.dueAt, len(s.clerk.waiting) > 0
+	}
 }
 
 func (f *Flooder) runIfDue() {
-	presses := len(f.parcels)+len(f.own) > 0 && f.env.Cores() >= slowCores
-	if f.hasWork() && (presses || f.env.Now() >= f.nextAt) {
+	if at, due := f.dueAt(); due && at <= f.env.Now() {
 		f.run()
 	}
-	if f.hasWork() {
-		f.alarm.By(f.nextAt)
+	if at, due := f.dueAt(); due {
+		f.alarm.By(at)
 	}
 }
 
@@ -141,7 +178,15 @@ func (f *Flooder) run() {
 // brief tells the sorter all that it needs to know of the host.
 func (f *Flooder) brief() {
 	env, s := f.env, &f.sorter
+	if s.mesh != nil && s.mesh != f.fit() { // The chains have other bits now.
+		for _, w := range f.mesh.chains {
+			w.lostAt = env.Now()
+		}
+	}
 	s.now, s.mesh, s.chain, s.author = env.Now(), f.fit(), env.Chain, env.Author()
+	if s.secret == 0 {
+		s.secret = env.Rand.Uint64() | 1
+	}
 	s.origins = append(s.origins, make([]*origin, max(0, len(s.mesh.manifest.Hosts)-len(s.origins)))...)
 	for _, host := range f.rekeyed {
 		if int(host) < len(s.origins) {
@@ -149,7 +194,7 @@ func (f *Flooder) brief() {
 		}
 	}
 	if f.rekeyed = nil; f.standingChanged {
-		f.standingChanged, s.quarantined, s.removed = false, nil, nil
+		f.standingChanged, s.quarantined, s.removed, s.catchments = false, nil, nil, map[core.HostID]*catchment{}
 		for host := range s.mesh.manifest.Hosts {
 			if env.Standing.Quarantined(core.HostID(host)) {
 				s.quarantined.Add(host)
@@ -169,16 +214,18 @@ func (f *Flooder) brief() {
 // finish acts on what a batch has given.
 func (f *Flooder) finish() {
 	env, s := f.env, &f.sorter
-	for _, b := range s.strangers {
-		s.meet(b, env.Presence.Observe(b.batch))
+	for _, packet := range s.shipment.packets {
+		if path := packet.Route().Path(); !env.Net.SendPacket(path, packet) {
+			s.mesh.wayOf(path.Reversed()).lostAt = env.Now() + 1
+		}
+	}
+	for _, it := range s.strangers {
+		s.meet(it, env.Presence.Observe(it.statement))
 		f.nextAt = 0
 	}
-	for _, out := range s.shipment.ready {
-		env.Net.SendPacket(out.path, out.packet)
-	}
-	for _, b := range s.forgeries {
-		if !env.Standing.Quarantined(b.parcel.sender) {
-			env.Standing.Report(block.ForgedParcel(b.parcel.payload, b.offset))
+	for _, c := range s.charges {
+		if !env.Standing.Quarantined(c.against) {
+			env.Standing.Report(c.proof)
 		}
 	}
 	for _, b := range s.taken {
@@ -188,5 +235,19 @@ func (f *Flooder) finish() {
 	}
 	s.shipment.reset()
 	s.stride = min(int((env.Now()-s.now)/batchGap), maxStride)
-	s.strangers, s.forgeries, s.taken, f.stats, f.sorting = nil, nil, nil, s.stats, false
+	s.strangers, s.charges, s.taken, f.stats, f.sorting = nil, nil, nil, s.stats, false
+	f.tidier.By(env.Now() + keptFor)
+}
+
+// tidy lets go of the bodies of floods that have ended.
+func (f *Flooder) tidy() {
+	s := &f.sorter
+	if endedAt := s.now + keptFor; f.sorting || f.env.Now() < endedAt {
+		f.tidier.By(max(endedAt, f.env.Now()+shelfFor))
+		return
+	}
+	s.bodies = recent{}
+	for _, w := range s.mesh.chains {
+		w.shelf = recent{}
+	}
 }

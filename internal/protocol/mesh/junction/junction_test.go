@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/junction"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
@@ -25,8 +26,14 @@ type mesh struct {
 	flooders map[core.HostID]*junction.Flooder
 	// got holds the origins of what each host has been given.
 	got map[core.HostID][]core.HostID
+	// taken holds the payloads that any host has been given.
+	taken map[string]bool
 	// over says that no payload is wanted any more.
 	over bool
+	// reach is that of every payload.
+	reach junction.Reach
+	// seals and dockets count those that tests have made.
+	seals, dockets uint64
 }
 
 type reader struct {
@@ -36,21 +43,22 @@ type reader struct {
 
 func (reader) Refresh() {}
 
-func (r reader) For(payload []byte, hosts []core.HostID) []core.HostID {
+func (r reader) For(_ core.HostID, payload []byte, wants []junction.Want) []junction.Want {
 	if r.over {
-		return hosts
+		return wants
 	}
-	return append(hosts, core.HostID(payload[0]))
+	return append(wants, junction.Want{Host: core.HostID(payload[0]), Reach: r.reach})
 }
 
-func (r reader) Take(batch *core.Statement, _ []byte) {
+func (r reader) Take(batch *core.Statement, payload []byte) {
+	r.taken[string(payload)] = true
 	r.got[r.self] = append(r.got[r.self], batch.Host)
 }
 
 func newMesh(edges string) *mesh {
 	body := sim.Layout(edges)
 	body.Authorities[0].Openers, body.Authorities[0].Proposers = body.Authorities[0].Openers[:1], body.Authorities[0].Proposers[:1]
-	m := &mesh{flooders: map[core.HostID]*junction.Flooder{}, got: map[core.HostID][]core.HostID{}}
+	m := &mesh{flooders: map[core.HostID]*junction.Flooder{}, got: map[core.HostID][]core.HostID{}, taken: map[string]bool{}}
 	m.Mesh = routetest.NewRelayed(body, 1, func(n *node.Node) { m.flooders[n.Env.Self] = junction.New(n.Env, reader{m, n.Env.Self}) })
 	return m
 }
@@ -61,18 +69,38 @@ func (m *mesh) flood(from, to core.HostID, size int) {
 	m.Hosts[from].Do(func(*node.Node) { m.flooders[from].Flood(nil, append(make([]byte, 0, size), byte(to))[:size]) })
 }
 
-// bundle returns one for a that signer has signed in the name of a host.
-func (m *mesh) bundle(name, signer string, sequence uint64, rest ...byte) []byte {
+func (m *mesh) author(name, signer string) signing.Author {
 	author := m.Host(name).Node.Env.Author()
 	author.Signer = m.Host(signer).Signer
-	return block.NewBundle(author, sequence, nil, append([]byte{byte(m.id("a"))}, rest...))
+	return author
 }
 
-func (m *mesh) send(path string, bundles ...[]byte) {
+// bundle returns one for a that signer has signed in the name of a host.
+func (m *mesh) bundle(name, signer string, sequence uint64, rest ...byte) []byte {
+	return block.NewBundle(m.author(name, signer), sequence, nil, append([]byte{byte(m.id("a"))}, rest...))
+}
+
+func bare(bundle []byte) block.Item { return block.Item{Bodies: [][]byte{bundle}} }
+
+// docket returns the next of a host that signs none by itself.
+func (m *mesh) docket(name string, bodies ...[]byte) block.Item {
+	m.dockets++
+	return block.Docketed(m.author(name, name), m.dockets, bodies...)
+}
+
+func (m *mesh) sealed(path string, payload []byte) (core.Path, block.Packet) {
+	m.seals++
 	hosts := m.IDs(strings.Fields(path)...)
-	m.Hosts[hosts[0]].Do(func(n *node.Node) {
-		n.Relay.Send(hosts, core.PortBundles, core.ClassRound, block.NewParcel(m.Hosts[hosts[0]].Node.Env.Author(), nil, bundles...))
-	})
+	packets := []block.Packet{block.NewPacket(hosts, core.PortBundles, core.ClassRound, 0, payload)}
+	block.SealPackets(m.Hosts[hosts[0]].Node.Env.Author(), m.seals, packets)
+	return hosts, packets[0]
+}
+
+func (m *mesh) send(path string, items ...block.Item) { m.sendBytes(path, block.NewParcel(items...)) }
+
+func (m *mesh) sendBytes(path string, payload []byte) {
+	hosts, packet := m.sealed(path, payload)
+	m.Hosts[hosts[0]].Do(func(n *node.Node) { n.Relay.SendPacket(hosts, packet) })
 }
 
 func (m *mesh) checked(name string) uint64 { return m.flooders[m.id(name)].Stats().Checked }
@@ -150,63 +178,86 @@ func TestAnyHonestPathDeliversOnceWhereverTheCallerIs(t *testing.T) {
 // theta has the junctions a and j, three chains between them, and a dead end off each of two.
 const theta = "a-p1 p1-p2 p2-p3 p3-j a-q1 q1-q2 q2-j a-r1 r1-j p2-liar j-v"
 
-func TestOnlyJunctionsCheckABundleAndEachOnlyOnce(t *testing.T) {
+func TestOnlyTheFirstJunctionAndTheCallerCheckABundle(t *testing.T) {
 	m := newMesh(theta)
 	m.flood(m.id("v"), m.id("a"), 1)
 	m.Run(time.Second)
 	for _, h := range m.Hosts {
-		if checked := m.checked(h.Name); (checked == 1) != (h.Name == "a" || h.Name == "j") || checked > 1 {
-			t.Errorf("%s made %d checks", h.Name, checked)
+		if want := map[string]uint64{"j": 1, "a": 2}[h.Name]; m.checked(h.Name) != want { // The caller checks the docket too.
+			t.Errorf("%s made %d checks", h.Name, m.checked(h.Name))
 		}
 	}
 }
 
-func TestForgedBundleConvictsTheJunctionAtTheFarEndOfAChain(t *testing.T) {
-	for _, path := range []string{"j p3 p2 p1 a", "r1 a"} {
-		m, forger := newMesh(theta), strings.Fields(path)[0]
-		m.send(path, m.bundle("q1", "q1", 1), m.bundle("v", forger, 1))
-		m.Run(time.Second)
-		m.flood(m.id("v"), m.id("a"), 1) // It has the number of the forgery.
-		m.Run(time.Second)
-		if got := m.got[m.id("a")]; !slices.Equal(got, m.IDs("q1", "v")) || len(m.Proofs) != 1 {
-			t.Fatalf("a heard %v, and there are %d proofs", got, len(m.Proofs))
-		}
-		finding, err := proof.Verify(m.Chain, m.Proofs[0])
-		if err != nil || finding.Host != m.id(forger) || m.Proofs[0].Kind != blame.ProofForgedParcel {
-			t.Errorf("the proof shows %+v, %v", finding, err)
+func TestEachForgeryConvictsItsSenderAndShutsNothingOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		forge func(m *mesh, forger string) block.Item
+		kind  blame.ProofKind
+	}{
+		"a listed forgery": {func(m *mesh, f string) block.Item { return m.docket(f, m.bundle("v", f, 1)) }, blame.ProofFalseDocket},
+		"listed noise":     {func(m *mesh, f string) block.Item { return m.docket(f, m.bundle(f, f, 1), []byte{1}) }, blame.ProofFalseDocket},
+		"a bare forgery":   {func(m *mesh, f string) block.Item { return bare(m.bundle("v", f, 1)) }, blame.ProofFalseParcel},
+		"its own, spoilt":  {func(m *mesh, f string) block.Item { return bare(m.bundle(f, "liar", 1)) }, blame.ProofFalseParcel},
+		"a false docket": {func(m *mesh, f string) block.Item {
+			return block.Docketed(m.author("k", f), 1, m.bundle("v", "v", 1))
+		}, blame.ProofFalseParcel},
+		"a changed body": {func(m *mesh, f string) block.Item {
+			it := block.Docketed(m.author("k", "k"), 1, m.bundle("v", "v", 1))
+			return block.Item{Docket: it.Docket, Bodies: [][]byte{m.bundle("v", f, 1)}}
+		}, blame.ProofFalseParcel},
+	} {
+		for _, path := range []string{"j p2 p1 a", "r1 a"} {
+			m, forger := newMesh("a-p1 p1-p2 p2-j a-r1 r1-j a-q1 q1-k k-j k-v p2-liar"), strings.Fields(path)[0]
+			m.send(path, bare(m.bundle(forger, forger, 5)), c.forge(m, forger))
+			m.Run(time.Second)
+			m.flood(m.id("v"), m.id("a"), 1) // It has the number of the forgery, and so has k's docket.
+			m.Run(time.Second)
+			if m.heard("v") != 1 || len(m.Proofs) != 1 {
+				t.Fatalf("%s by %s: a heard %v, and there are %d proofs", name, forger, m.got[m.id("a")], len(m.Proofs))
+			}
+			if !m.convicts(forger) || m.Proofs[0].Kind != c.kind {
+				t.Errorf("%s by %s gave a proof of kind %d", name, forger, m.Proofs[0].Kind)
+			}
 		}
 	}
 }
 
-// The voter's own bundle is sound, and holds bytes that read as a forged one.
+func (m *mesh) convicts(name string) bool {
+	return slices.ContainsFunc(m.Proofs, func(p core.Proof) bool {
+		finding, err := proof.Verify(m.Host(name).Node.Env.Chain, p)
+		return err == nil && finding.Host == m.id(name)
+	})
+}
+
+// The voter's own bundle is sound, and holds bytes that read as a forged bundle, and as a false docket.
 func TestNoPacketOfAnHonestJunctionConvictsIt(t *testing.T) {
 	m := newMesh(theta)
 	var packet core.Packet
 	m.Host("a").Node.Env.Ports[core.PortBundles] = func(p core.Packet) { packet = p }
-	m.send("v j", m.bundle("v", "v", 1, m.bundle("q1", "v", 1)...))
+	forged := m.bundle("q1", "v", 1)
+	m.send("v j", bare(m.bundle("v", "v", 1, block.NewParcel(bare(forged), block.Docketed(m.author("q1", "v"), 1, forged))...)))
 	m.Run(time.Second)
-	if packet.Origin != m.id("j") {
+	var it block.Item
+	if !it.Read(block.ReadParcel(packet.Payload)) || packet.Origin != m.id("j") {
 		t.Fatalf("a got %+v", packet)
 	}
-	for offset := range len(packet.Payload) + 1 {
-		if finding, err := proof.Verify(m.Chain, block.ForgedParcel(packet.Payload, offset)); err == nil {
-			t.Fatalf("offset %d shows %+v", offset, finding)
-		}
-	}
-	first := new(block.Parcel).Read(packet.Payload).Offset()
-	for i := range packet.Payload {
-		changed := slices.Clone(packet.Payload)
+	proofs := []core.Proof{block.FalseDocket(it.Docket.Raw, forged), block.FalseDocket(it.Docket.Raw, it.Bodies[0])}
+	for i := range packet.Raw {
+		changed := slices.Clone(packet.Raw)
 		changed[i]++
-		if finding, err := proof.Verify(m.Chain, block.ForgedParcel(changed, first)); err == nil {
-			t.Fatalf("a packet that differs in byte %d shows %+v", i, finding)
+		proofs = append(proofs, block.FalseParcel(packet.Raw, packet.Seal, i), block.FalseParcel(changed, packet.Seal, 0))
+	}
+	for i, p := range proofs {
+		if finding, err := proof.Verify(m.Chain, p); err == nil {
+			t.Fatalf("try %d shows %+v", i, finding)
 		}
 	}
 }
 
-func TestLiarInADeadEndCannotRushABundlePastAChain(t *testing.T) {
+func TestLiarInADeadEndCannotRushADocketPastAChain(t *testing.T) {
 	m := newMesh(theta)
 	m.Conduct[m.id("q1")], m.Conduct[m.id("r1")] = drop, drop
-	signed := m.bundle("v", "v", 1)
+	signed := m.docket("v", m.bundle("v", "v", 1))
 	m.send("liar p2 p3 j", signed)
 	m.Run(time.Second)
 	m.send("v j", signed)
@@ -221,7 +272,7 @@ func TestForgerCostsFewChecksAndStarvesNoVoterOnItsChain(t *testing.T) {
 	m.Conduct[m.id("j")] = drop
 	m.Quarantine(core.Confined, m.id("liar"))
 	for i := range uint64(1000) {
-		m.send("liar p2 p1 a", m.bundle("p1", "liar", 2*i+1), m.bundle("p2", "liar", 2*i+1))
+		m.send("liar p2 p1 a", m.docket("liar", m.bundle("p1", "liar", 2*i+1), m.bundle("p2", "liar", 2*i+1)))
 		if i%100 == 0 {
 			m.flood(m.id("p1"), m.id("a"), 1)
 		}

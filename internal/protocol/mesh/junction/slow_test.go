@@ -32,7 +32,7 @@ func TestSlowJunctionLeavesNoGapBetweenBatches(t *testing.T) {
 		m.Run(10 * time.Second)
 		var took time.Duration
 		for i := range 3 {
-			m.send("j a", m.bundle("v", "v", uint64(i+1)))
+			m.send("j a", m.docket("j", m.bundle("v", "v", uint64(i+1))))
 			for took = 0; len(m.got[m.id("a")]) == i && took < time.Second; took += time.Millisecond {
 				m.Run(time.Millisecond)
 			}

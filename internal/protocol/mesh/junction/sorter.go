@@ -1,7 +1,6 @@
 package junction
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ import (
 type sorter struct {
 	reader Reader
 	stats  Stats
+	// secret chooses the bodies that are checked as a sample.
+	secret uint64
 
 	// The host, as it was when the batch began. rooms has what the link to each of the mesh's neighbours will take.
 	now                  time.Duration
@@ -25,80 +26,84 @@ type sorter struct {
 	chain                *manifest.Chain
 	author               signing.Author
 	quarantined, removed wire.Bits
+	catchments           map[core.HostID]*catchment
 	rooms                []int
 	// stride is how many gaps the last batch took, and sent what this one has put on each link.
 	stride int
 	sent   []int
 
 	origins []*origin
-	// backlog has the ways with bundles that wait.
-	backlog []*way
+	// bodies has one copy of each that has been admitted lately, and fresh of the others in this batch.
+	bodies  recent
+	fresh   map[keys.Hash]*body
+	brought []brought
+	clerk   clerk
+	// news waits for the check of its signatures, and admitted for that of some bodies. backlog has the ways with items that wait.
+	news, admitted []*item
+	backlog        []*way
 
-	// What a batch gives: parcels, this host's bundles, those that convict their senders, and those of incarnations that it has not met.
-	shipment                    shipment
-	taken, forgeries, strangers []*bundle
+	// What a batch gives: parcels, this host's bundles, proofs, and the items of incarnations that it has not met.
+	shipment  shipment
+	taken     []*body
+	charges   []charge
+	strangers []*item
 
-	// These last for one pass over the parcels. skipped says that some news went unchecked for its sender's fault.
-	news    []*bundle
-	skipped bool
-	hosts   []core.HostID
+	// These only save allocations.
+	next  block.Item
+	parts []*body
+	wants []Want
 }
 
-// origin is what is known of one host's bundles.
+// origin is what is known of what one host signs.
 type origin struct {
-	// newest and seen are of those that have been verified. The host has met their incarnation, and ended says that it is over.
+	bundles, dockets stream
+	// fed is its allowance of bundles that are for this host, under whatever dockets they come.
+	fed pace.Allowance
+	// handedAt is when the clerk was last given one.
+	handedAt time.Duration
+}
+
+// stream is one host's bundles that come bare, or its dockets.
+type stream struct {
+	// seen is of those that have been verified. The host has met their incarnation, and ended says that it is over, or has lied.
 	incarnation core.Incarnation
 	ended       bool
-	newest      uint64
-	// spent is its allowance on all ways together, which is as much as the next junction takes from this one.
+	seen        pace.Window
+	// spent is its allowance on all ways together.
 	spent pace.Allowance
-	seen  pace.Window
-	// held has the latest bundles that wait for a check or a link, by the remainders of their sequence numbers.
-	held [maxHeld]*bundle
+	// queued has those that wait for a link.
+	queued []*item
+	latest [latestKept]receipt
 }
 
-const maxHeld = 32
-
-// parcel is a packet of bundles.
+// parcel is a packet of items, whose seal the relay has checked.
 type parcel struct {
-	block.Parcel
-	sender  core.HostID
-	payload []byte
-	by      *way
-	at      time.Duration
-	// repeats says that it held a copy of a bundle that waits for its check.
-	repeats bool
+	seal         *block.PacketSeal
+	raw, payload []byte
+	by           *way
 }
 
-func (p *parcel) isSigned() bool { return p.Signed && p.Own.Host == p.sender }
-
-type bundle struct {
-	block.Bundle
-	sum    keys.Hash
-	origin *origin
-	// It came in the parcel, at the offset in that one's payload.
-	parcel *parcel
-	offset int
-	// mine says that this host wanted it then, and near holds the hosts on the ways from here that did.
-	mine bool
-	near []core.HostID
-	// came has the bits of the chains whose far ends have sent it, and queued counts the ways that it waits for.
-	came   uint64
+// item is what is seen, charged and passed on as one: a docket with all its bodies, or a bare bundle.
+type item struct {
+	block.Stamp
+	// docket is nil for a bare bundle.
+	docket *block.Docket
+	bodies []*body
+	stream *stream
+	price  time.Duration
+	// It has this number in a parcel, until it is admitted. statement is what its check is of.
+	parcel    *parcel
+	number    int
+	statement *core.Statement
+	// at is when it came. On a full link it has its turn later, by as much as its signer had used of its allowance.
+	at, turn time.Duration
+	// firstHand says that a docket has come from its signer, and spoilt that one of its bodies is false.
+	firstHand, spoilt bool
+	// to has the bits of the chains that are to carry it, and near holds the hosts on the ways from here that want it.
+	to   uint64
+	near []Want
+	// queued counts the ways that it waits for.
 	queued int
-	*checked
-}
-
-// checked is what a bundle's own check is of.
-type checked struct {
-	batch *core.Statement
-	key   keys.Public
-}
-
-// release forgets a bundle, unless a way still waits to carry it.
-func (b *bundle) release() {
-	if held := &b.origin.held[b.Sequence%maxHeld]; b.queued == 0 && *held == b {
-		*held = nil
-	}
 }
 
 func (s *sorter) origin(host core.HostID) *origin {
@@ -110,85 +115,147 @@ func (s *sorter) origin(host core.HostID) *origin {
 
 func (s *sorter) sort(parcels []*parcel, own [][]byte) {
 	for _, raw := range own {
-		b := &bundle{sum: keys.Sum(raw), origin: s.origin(s.author.Host), parcel: &parcel{at: s.now}}
-		b.Read(wire.NewReader(raw))
-		s.isWanted(b.Payload)
-		s.address(b)
-		s.spread(b)
+		s.takeOwn(newBody(raw, keys.Sum(raw)))
 	}
-	// Repeats are read again if a forger's bundles go unchecked, or it could stop any bundle by sending it first.
-	for s.skipped = true; s.skipped && len(parcels) > 0; {
-		s.skipped = false
-		for _, p := range parcels {
-			s.read(p)
-		}
-		s.check(s.news)
-		clear(s.news)
-		s.news, parcels = s.news[:0], repeatsOf(parcels)
+	for _, p := range parcels {
+		s.read(p)
 	}
+	s.checkNews()
+	s.shelve()
+	s.checkBodies()
+	s.signDockets()
 	s.sendAll()
 }
 
-func repeatsOf(parcels []*parcel) (again []*parcel) {
-	for _, p := range parcels {
-		if p.repeats {
-			again = append(again, &parcel{sender: p.sender, payload: p.payload, by: p.by, at: p.at})
-		}
-	}
-	return again
-}
-
-// read adds a parcel's new bundles to the news.
-func (s *sorter) read(p *parcel) {
-	if p.by.isMuted(s.now) {
+func (s *sorter) takeOwn(b *body) {
+	if s.mesh.isJunction {
+		s.hand(b)
 		return
 	}
-	var next block.Bundle
-	for r := p.Read(p.payload); r.Left() > 0; {
-		offset := r.Offset()
-		if next.Read(r); r.Err() != nil || next.Host != p.sender && !p.isSigned() {
-			break
-		}
-		if int(next.Host) >= len(s.origins) {
-			s.blame(&bundle{Bundle: next, parcel: p, offset: offset})
-			break
-		}
-		o := s.origin(next.Host)
-		held := o.held[next.Sequence%maxHeld]
-		if held != nil && bytes.Equal(held.Raw, next.Raw) {
-			held.came, p.repeats = held.came|p.by.bit, p.repeats || held.queued == 0
-			continue
-		}
-		if s.isNews(&next, o, p.by) {
-			b := &bundle{Bundle: next, sum: keys.Sum(next.Raw), origin: o, parcel: p, offset: offset, came: p.by.bit}
-			s.address(b)
-			o.held[b.Sequence%maxHeld], s.news = b, append(s.news, b)
+	it := &item{Stamp: b.Stamp, bodies: []*body{b}, stream: &s.origin(b.Host).bundles, at: s.now}
+	s.address(it)
+	s.spread(it)
+}
+
+// read adds a parcel's new items to the news. Nothing in it changes what is known under any signer's name.
+func (s *sorter) read(p *parcel) {
+	r, next := block.ReadParcel(p.payload), &s.next
+	for number := 0; !p.by.isMuted(s.now) && next.Read(r); number++ {
+		it := item{parcel: p, number: number}
+		if d := &next.Docket; d.Len() > 0 {
+			s.readDocket(it, d)
+		} else if b := s.bareBody(next.Bodies[0]); b.Host == p.seal.Origin {
+			s.readBare(it, b)
+		} else {
+			s.blame(&it)
 		}
 	}
 }
 
-func (s *sorter) isNews(b *block.Bundle, o *origin, by *way) bool {
-	if s.mesh.isSpent(b, o) || b.Host == s.author.Host || s.quarantined.Has(int(b.Host)) {
+func (s *sorter) bareBody(raw []byte) *body {
+	sum := keys.Sum(raw)
+	if b := s.bodies.get(sum); b != nil {
+		return b
+	}
+	return newBody(raw, sum)
+}
+
+func (s *sorter) readBare(it item, b *body) {
+	switch {
+	case b == nil:
+	case b.malformed || int(b.Host) >= len(s.origins):
+		s.blame(&it)
+	case b.Host == it.parcel.seal.Origin || s.catchmentOf(s.author.Host).hosts.Has(int(b.Host)):
+		it.Stamp, it.stream, it.price = b.Stamp, &s.origin(b.Host).bundles, s.mesh.bundlePrice(b)
+		if !s.quarantined.Has(int(b.Host)) && s.isNews(&it) {
+			it.bodies = []*body{b}
+			s.offer(it)
+		}
+	}
+}
+
+func (s *sorter) readDocket(it item, d *block.Docket) {
+	if int(d.Host) >= len(s.origins) {
+		s.blame(&it)
+		return
+	}
+	it.Stamp, it.stream, it.docket = d.Stamp, &s.origin(d.Host).dockets, d
+	it.firstHand = d.Host == it.parcel.seal.Origin
+	switch {
+	case it.stream.holds(d, s.now):
+		it.cameAgain()
+	case !s.unpack(it.parcel.by, &s.next):
+		s.blame(&it)
+	case s.quarantined.Has(int(d.Host)):
+		// Its word is worth nothing, but it still carries. So the next junction checks and lists the bodies itself.
+		for _, b := range s.parts {
+			if it.firstHand {
+				s.readBare(item{parcel: it.parcel, number: it.number}, b)
+			}
+		}
+	// One that lists more than a parcel holds could come in parts, and could not go on.
+	case s.isNews(&it) && !slices.Contains(s.parts, nil) && listedSize(s.parts) <= block.MaxListedBytes:
+		it.docket, it.bodies = new(*d), slices.Clone(s.parts)
+		it.price = s.docketPrice(d.Host, it.bodies)
+		s.offer(it)
+	}
+}
+
+func (s *sorter) isNews(it *item) bool {
+	if it.Host == s.author.Host || s.isSpent(it) {
 		return false
 	}
-	if s.now <= by.limitsUntil && by.spent[b.Host].Debt(s.now) >= allowanceDepth {
+	if by := it.parcel.by; s.now <= by.limitsUntil && by.spent[it.stream].Debt(s.now) >= allowanceDepth {
 		s.stats.Limited++
 		return false
 	}
-	return s.isWanted(b.Payload)
+	return true
 }
 
-func (s *sorter) isWanted(payload []byte) bool {
-	s.hosts = s.reader.For(payload, s.hosts[:0])
-	return len(s.hosts) > 0
+// isSpent reports whether an item has been seen, or its signer has since restarted or sent more than it may in
+// allowanceDepth. Old ones are of no use, and a liar that had kept enough of them could spend their signer's allowance.
+func (s *sorter) isSpent(it *item) bool {
+	o := it.stream
+	it.cameAgain()
+	order := it.Incarnation.Compare(o.incarnation)
+	return order < 0 || order == 0 && (o.ended || o.seen.Has(it.Sequence) || o.seen.Behind(it.Sequence) > s.mostBehind(it))
 }
 
-// address notes who wants the bundle that isWanted was last asked about.
-func (s *sorter) address(b *bundle) {
-	for _, host := range s.hosts {
-		b.mine = b.mine || host == s.author.Host
-		if s.mesh.near.Has(int(host)) && !slices.Contains(b.near, host) {
-			b.near = append(b.near, host)
+// cameAgain spares the way that has brought a copy the item itself, if that still waits here.
+func (it *item) cameAgain() {
+	for _, queued := range it.stream.queued {
+		if queued.Stamp == it.Stamp {
+			queued.to &^= it.parcel.by.bit
 		}
 	}
+}
+
+// offer keeps an item for its check if it is wanted. So it does with any docket from its signer, who must not forge unseen.
+func (s *sorter) offer(it item) {
+	if it.at = s.now; s.address(&it) || it.firstHand {
+		it.to &^= it.parcel.by.bit
+		s.news = append(s.news, &it)
+	}
+}
+
+func (s *sorter) isWanted(b *body) bool {
+	if s.wants = s.wants[:0]; !b.malformed {
+		s.wants = s.reader.For(b.Host, b.Payload, s.wants)
+	}
+	return len(s.wants) > 0
+}
+
+// address notes where an item is to go, and reports whether anybody wants it.
+func (s *sorter) address(it *item) (wanted bool) {
+	for _, b := range it.bodies {
+		wanted = s.isWanted(b) || wanted
+		for _, want := range s.wants {
+			it.to |= s.mesh.chainsIn(want.Reach)
+			b.mine = b.mine || want.Host == s.author.Host
+			if s.mesh.near.Has(int(want.Host)) && !slices.Contains(it.near, want) {
+				it.near = append(it.near, want)
+			}
+		}
+	}
+	return wanted
 }

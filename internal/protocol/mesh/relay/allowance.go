@@ -112,24 +112,26 @@ type allowance struct {
 	opens bool
 	// perFlood and perKiB are the prices, or 0 if the manifest has changed since.
 	perFlood, perKiB time.Duration
-	// spent is by incoming link, so that old floods which one neighbour replays
-	// to a host that has just started cannot use up the origin's allowance on the others.
-	spent []spending
+	spent            spendings
 	// spentInAll counts the same for all links together, since floods that come first by each in turn would fill none.
 	spentInAll pace.Allowance
 }
+
+// spendings go by incoming link, so that old floods which one neighbour replays
+// to a host that has just started cannot use up the origin's allowance on the others.
+type spendings []spending
 
 type spending struct {
 	from core.HostID
 	pace.Allowance
 }
 
-func (s *allowance) spentBy(from core.HostID) *pace.Allowance {
-	at := slices.IndexFunc(s.spent, func(s spending) bool { return s.from == from })
+func (s *spendings) by(from core.HostID) *pace.Allowance {
+	at := slices.IndexFunc(*s, func(s spending) bool { return s.from == from })
 	if at < 0 {
-		at, s.spent = len(s.spent), append(s.spent, spending{from: from})
+		at, *s = len(*s), append(*s, spending{from: from})
 	}
-	return &s.spent[at].Allowance
+	return &(*s)[at].Allowance
 }
 
 func (r *Relay) source(origin core.HostID, class core.Class) *source {
@@ -164,12 +166,12 @@ func (r *Relay) allowanceFor(origin core.HostID, port core.Port, class core.Clas
 }
 
 func (s *allowance) overRate(from core.HostID, now time.Duration) bool {
-	return s.spentBy(from).Debt(now) >= floodBurst
+	return s.spent.by(from).Debt(now) >= floodBurst
 }
 
 // charge spends a flood's share of the allowance, and says how soon the flood should go on.
 func (s *allowance) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
-	spent, price := s.spentBy(from), max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024)
+	spent, price := s.spent.by(from), max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024)
 	spent.Spend(now, price)
 	excessive := spent.Debt(now) > floodBurst/2 || !s.opens && overdraws(&s.spentInAll, now, price, floodBurst/2)
 	if excessive || p.Entry.Class() == core.ClassProof { // Every host would sign a block for that.

@@ -16,14 +16,14 @@ const (
 	longestWire = 2 * time.Second
 	// leastRelease is what may leave together, however slow the link.
 	leastRelease = 1 << 10
-	// routedStaleAfter is the longest that anyone waits for an answer.
-	routedStaleAfter = 8 * time.Second
 )
 
 // background holds history and searches for a link whose rate is known. Once written they would wait in the socket and in
 // the line's own buffer, where no vote can overtake them. Audits count, but are not held: a late one makes its host a suspect.
 type background struct {
 	queue queue
+	// declared is the manifest's bytes a second, or 0 unless that makes the link slow.
+	declared int
 	// wire is when the link will have room, by all that has been written.
 	wire pace.Allowance
 	// The next packets leave when it has, but not before earliest, nor after latest.
@@ -41,7 +41,7 @@ func timeFor(bytes, rate int) time.Duration {
 
 // hold takes a packet of background traffic, and reports whether it did.
 func (r *Relay) hold(l *link, it *item, from, flow core.HostID) bool {
-	if !isBackground(&it.Packet) || (l.background.queue.bytes == 0 && r.env.Links.Rate(l.peer) == 0) {
+	if !isBackground(&it.Packet) || (l.background.queue.bytes == 0 && l.background.rate(r.env.Links.Rate(l.peer)) == 0) {
 		return false
 	}
 	it.Raw = slices.Clone(it.Raw)
@@ -52,8 +52,16 @@ func (r *Relay) hold(l *link, it *item, from, flow core.HostID) bool {
 	return true
 }
 
-func (b *background) wrote(now time.Duration, bytes, rate int) {
-	if rate > 0 {
+// rate returns the lower of the declared rate and the one seen, or 0 if neither is known.
+func (b *background) rate(seen int) int {
+	if seen == 0 || b.declared == 0 {
+		return seen + b.declared
+	}
+	return min(seen, b.declared)
+}
+
+func (b *background) wrote(now time.Duration, bytes, seen int) {
+	if rate := b.rate(seen); rate > 0 {
 		b.wire.Spend(now, min(timeFor(bytes, rate)*wireThirds/3, longestWire-b.wire.Debt(now)))
 	}
 }
@@ -71,7 +79,7 @@ func (r *Relay) release(l *link, now time.Duration) {
 	if b.dueAt() > now {
 		return
 	}
-	rate, size := r.env.Links.Rate(l.peer), 0
+	rate, size := b.rate(r.env.Links.Rate(l.peer)), 0
 	for b.queue.bytes > 0 && (rate == 0 || size < leastRelease || timeFor(size, rate) < frameTime) {
 		r.picked = b.queue.pop(r.picked, classOrder)
 		for _, it := range r.picked {

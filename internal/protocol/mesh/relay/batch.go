@@ -1,11 +1,14 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -37,7 +40,8 @@ type incoming struct {
 	check int
 	// signatures counts the checks that the frame has caused.
 	signatures int
-	arrivals   []arrival
+	// arrivals has its new floods, and sealed its new sealed packets.
+	arrivals, sealed []arrival
 }
 
 // TakeFrames checks and serves the frames that have come. It runs at Idle, and a loop may call it sooner.
@@ -66,7 +70,8 @@ func (r *Relay) TakeFrames() {
 			in := &b.frames[i]
 			r.serve(in, now)
 			clear(in.arrivals)
-			in.unread, in.arrivals = unread{}, in.arrivals[:0]
+			clear(in.sealed)
+			in.unread, in.arrivals, in.sealed = unread{}, in.arrivals[:0], in.sealed[:0]
 		}
 		b.checks = b.checks[:0]
 	}
@@ -74,30 +79,36 @@ func (r *Relay) TakeFrames() {
 	b.waiting = b.waiting[:0]
 }
 
-// read decodes a frame, and adds its signature and those of its new floods to the batch.
+// read decodes a frame, and adds its signature and those of its new floods and seals to the batch.
 func (r *Relay) read(in *incoming, next unread, now time.Duration) {
 	in.unread, in.signatures = next, 0
 	if in.err = in.Decode(in.data, r.env.Self); in.err == nil {
 		in.err = r.readSignature(in)
 	}
-	if in.err != nil {
+	if in.err != nil || in.part == chainAlone {
 		return
 	}
 	for i := range in.Runs {
-		if run := &in.Runs[i]; run.Flooded() {
-			for j := range run.Packets {
+		run := &in.Runs[i]
+		for j := range run.Packets {
+			if run.Flooded() {
 				r.screen(in, &run.Packets[j], &run.Floods[j], now)
+			} else if run.Sealed() {
+				r.screenSealed(in, &run.Packets[j])
 			}
 		}
 	}
 }
 
 func (r *Relay) readSignature(in *incoming) error {
+	if in.Ahead {
+		return r.readAhead(in)
+	}
 	if in.Header.Host != in.from.peer {
 		return fmt.Errorf("it names host %d as its signer", in.Header.Host)
 	}
 	signed, err := in.Signed(r.env.Chain)
-	if err != nil {
+	if err != nil || in.part == chainAlone {
 		return err
 	}
 	if in.from.spoiler { // Or it could cause a check for each of a frame's floods, and sign for none of them.
@@ -114,4 +125,43 @@ func (b *batch) add(in *incoming, signed keys.Signed) (place int) {
 	in.signatures++
 	b.checks = append(b.checks, signed)
 	return len(b.checks) - 1
+}
+
+// awaitVerdict gives an arrival's signature its place in the batch. It returns false for one that cannot be judged.
+func (r *Relay) awaitVerdict(in *incoming, a *arrival) bool {
+	a.statement = a.Statement()
+	signed, err := a.statement.Signed(r.env.Chain)
+	place := slices.Index(r.batch.checks, signed) // Neighbours often bring the same flood at once.
+	a.key = signed.Key
+	switch {
+	case a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
+		a.check = forged
+	case err != nil:
+		return false
+	case place >= 0:
+		a.check = place
+	default:
+		a.check = r.batch.add(in, signed)
+	}
+	return true
+}
+
+// sift leaves only the arrivals whose signatures are good. A false one convicts the neighbour, once that has signed for it.
+func (r *Relay) sift(in *incoming) {
+	l, reported := in.from, false
+	isForged := func(a arrival) bool {
+		sound := a.check != forged && r.batch.verdicts[a.check]
+		if in.Ahead {
+			l.noteVerdict(block.CountAhead(in.data), &a, sound)
+		} else if !sound && !reported {
+			r.report(l, in.ForgedFlood(&a.Envelope))
+			reported = true
+		}
+		if !sound {
+			l.spoiler = true
+			r.stats.Rejected++
+		}
+		return !sound
+	}
+	in.arrivals, in.sealed = slices.DeleteFunc(in.arrivals, isForged), slices.DeleteFunc(in.sealed, isForged)
 }

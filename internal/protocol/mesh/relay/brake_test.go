@@ -66,3 +66,21 @@ func TestBusyLoopIsNotTakenForASlowLink(t *testing.T) {
 		t.Errorf("%d of %d packets have come, on a link with room for all", got, sent)
 	}
 }
+
+func TestFramesThatComeByTheTickAreNotTakenForALinksRate(t *testing.T) {
+	m := newMesh(t, "a-b")
+	m.Link(m.id("a"), m.id("b")).BytesPerSecond = 2_500_000
+	send := func(packets int) {
+		for range packets {
+			m.send("a b", core.ClassMessage, strings.Repeat("x", 1000))
+		}
+	}
+	m.every(core.TickGap, time.Second, func() { send(20) })
+	m.Run(2 * core.TickGap)
+	before := len(m.at("b"))
+	send(200)
+	m.Run(200 * time.Millisecond)
+	if got := len(m.at("b")) - before; got < 200 {
+		t.Errorf("%d of 200 packets have crossed, in twice the time that they need", got)
+	}
+}

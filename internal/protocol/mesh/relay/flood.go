@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"time"
 
@@ -11,11 +10,15 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // confinedDelay holds back a flood from a confined host, so that a copy by any other path comes first.
 const confinedDelay = 15 * time.Millisecond
+
+// A flood that is to go soon waits soonWait at a relay for another frame, but only on its first soonHops.
+const soonWait, soonHops = 20 * time.Millisecond, 16
 
 // fewFloods take a voter about a third of a millisecond.
 const fewFloods = 4
@@ -27,11 +30,15 @@ type floods struct {
 	// undelivered has a round's floods that must leave before this host's own core takes its time over them.
 	undelivered []core.Packet
 	delivering  bool
+	// former has the slots a second of each opener in the manifest before formerOf.
+	former   map[core.HostID]float64
+	formerOf uint64
 }
 
 type origin struct {
 	sources [core.NumClasses]*source
 	answers *allowance
+	fence   *fence
 	// hold says until when answers to its last flood wait here for those from farther away.
 	hold hold
 }
@@ -77,19 +84,20 @@ func (r *Relay) repeats(l *link, hash *keys.Hash) bool {
 }
 
 // Flood implements core.Net.
-func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
-	return r.Cast(block.Course{Scope: scope}, port, class, payload)
+func (r *Relay) Flood(hosts wire.Bits, port core.Port, class core.Class, payload []byte) bool {
+	return r.Cast(block.Course{Scope: hosts}, port, class, payload)
 }
 
 // Cast implements core.Net.
 func (r *Relay) Cast(course block.Course, port core.Port, class core.Class, payload []byte) bool {
 	self, now := r.env.Self, r.env.Now()
-	s, allowed := r.source(self, class), r.allowanceFor(self, port, class)
-	if len(payload) > core.MaxPayload || !course.Scope.Within(manifest.MaxHosts) || allowed.overRate(self, now) {
+	s, allowed, gate := r.source(self, class), r.allowanceFor(self, port, class), r.gateFor(self, port, class)
+	if len(payload) > core.MaxPayload || !course.Scope.Within(manifest.MaxHosts) || allowed.overRate(self, now) || gate.isShut(self, now) {
 		return false
 	}
 	packet := r.SignFlood(course, port, class, payload)
-	return r.spread(&packet, &course, r.placeIn(s, self, &course), self, allowed.charge(self, now, &packet), now)
+	gate.charge(self, &packet, now)
+	return r.spread(&packet, &course, r.ringOf(self, &course), r.placeIn(s, self, &course), self, allowed.charge(self, now, &packet), now)
 }
 
 // SignFlood makes the host's next flood, without sending it.
@@ -113,26 +121,40 @@ func (r *Relay) placeIn(s *source, origin core.HostID, course *block.Course) blo
 
 func ofSearch(port core.Port) bool { return port == core.PortRoute || port == core.PortAnswer }
 
-func inScope(scope wire.Bits, host core.HostID) bool { return len(scope) == 0 || scope.Has(int(host)) }
+// ringOf returns the hosts and links of a course.
+func (r *Relay) ringOf(origin core.HostID, course *block.Course) *scope.Ring {
+	return scope.Of(r.env.Manifest()).Course(origin, course)
+}
 
 // carriesFloods reports whether a flood crosses the link to a neighbour. A removed one carries proofs, and a round's last resort.
-func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class, scope wire.Bits) bool {
-	return class == core.ClassProof || r.env.Standing.Carriage(neighbour) != core.Removed || class == core.ClassRound && scope.Has(int(neighbour))
+func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class, course *block.Course) bool {
+	lastResort := class == core.ClassRound && (course.LastResort || course.Scope.Has(int(neighbour)))
+	return lastResort || class == core.ClassProof || r.env.Standing.Carriage(neighbour) != core.Removed
 }
 
 // spread queues a flood on every link of its course but the one that it came by. The trail has no say: a relay could have forged it.
-func (r *Relay) spread(p *block.Packet, course *block.Course, place block.Place, from core.HostID, haste haste, now time.Duration) (sent bool) {
+func (r *Relay) spread(p *block.Packet, course *block.Course, ring *scope.Ring, place block.Place, from core.HostID, haste haste, now time.Duration) (sent bool) {
 	origin := p.Entry.Origin()
 	if ofSearch(p.Entry.Port()) && r.holds() { // No round that is on time waits for a search.
 		haste = max(haste, withBulk)
 	}
 	for _, l := range r.links {
 		switch {
-		case l.peer == from || l.peer == origin || !r.carriesFloods(l.peer, p.Entry.Class(), course.Scope):
+		case l.peer == from || l.peer == origin || !r.carriesFloods(l.peer, p.Entry.Class(), course):
 			continue
-		case slices.Contains(place.Children, l.peer), course.Beside == block.AtOnce && inScope(course.Scope, l.peer):
+		case course.Fast && scope.Of(r.env.Manifest()).Slow(r.env.Self, l.peer):
+			continue
+		case slices.Contains(place.Children, l.peer), course.Beside == block.AtOnce && ring.Crosses(r.env.Self, l.peer):
 			r.enqueue(l, p, from, origin, haste, now)
-		case course.Beside == block.Slowly && inScope(course.Scope, l.peer):
+		case course.Beside == block.Soon && ring.Crosses(r.env.Self, l.peer):
+			due := now + soonWait
+			if l.queue.count[atOnce] > 0 {
+				due = min(due, l.urgentDue)
+			}
+			if r.enqueue(l, p, from, origin, haste, now); from != r.env.Self && p.Trail.Len() <= soonHops {
+				l.urgentDue = due
+			}
+		case course.Beside == block.Slowly && ring.Crosses(r.env.Self, l.peer):
 			r.enqueue(l, p, from, origin, max(haste, withBulk), now)
 		default:
 			continue
@@ -142,22 +164,12 @@ func (r *Relay) spread(p *block.Packet, course *block.Course, place block.Place,
 	return sent
 }
 
-// takeFloods passes on a frame's new floods, whose signatures have been checked.
+// takeFloods passes on a frame's new floods, whose signatures are good.
 func (r *Relay) takeFloods(in *incoming, now time.Duration) {
 	l := in.from
 	var held []arrival
-	reported := false
 	for i := range in.arrivals {
 		a := &in.arrivals[i]
-		if a.check == forged || !r.batch.verdicts[a.check] {
-			l.spoiler = true
-			r.stats.Rejected++
-			if !reported {
-				r.report(l, in.ForgedFlood(&a.Envelope))
-				reported = true
-			}
-			continue
-		}
 		if r.repeats(l, a.packet.Entry.Hash()) {
 			continue // An earlier frame of the batch had it too.
 		}
@@ -185,12 +197,12 @@ func (r *Relay) admitLater(from core.HostID, held []arrival) {
 
 // screen adds a flood to the batch, unless there is a cheaper reason to drop it.
 func (r *Relay) screen(in *incoming, p *block.Packet, flood *block.Flood, now time.Duration) {
-	l, b, hash := in.from, &r.batch, p.Entry.Hash()
+	l, hash := in.from, p.Entry.Hash()
 	if r.repeats(l, hash) {
 		return
 	}
 	a := arrival{Flood: *flood, packet: *p}
-	if !r.carriesFloods(l.peer, p.Entry.Class(), a.Scope) || r.env.Standing.Quarantined(a.Origin) {
+	if !r.carriesFloods(l.peer, p.Entry.Class(), &a.Course) || r.env.Standing.Quarantined(a.Origin) {
 		r.stats.Contained++
 		return
 	}
@@ -199,39 +211,32 @@ func (r *Relay) screen(in *incoming, p *block.Packet, flood *block.Flood, now ti
 			r.stats.Replayed++
 			return
 		}
-		if r.allowanceFor(a.Origin, p.Entry.Port(), p.Entry.Class()).overRate(l.peer, now) {
+		port, class := p.Entry.Port(), p.Entry.Class()
+		if r.allowanceFor(a.Origin, port, class).overRate(l.peer, now) || r.gateFor(a.Origin, port, class).isShut(l.peer, now) {
 			r.stats.Limited++
 			return
 		}
 	}
-	a.statement = a.Statement()
-	signed, err := a.statement.Signed(r.env.Chain)
-	place := slices.Index(b.checks, signed) // Neighbours often bring the same flood at once.
-	a.key = signed.Key
-	switch {
-	case a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
-		a.check = forged
-	case err != nil:
-		return
-	case place >= 0:
-		a.check = place
-	default:
-		a.check = b.add(in, signed)
+	if r.awaitVerdict(in, &a) {
+		in.arrivals = append(in.arrivals, a)
 	}
-	in.arrivals = append(in.arrivals, a)
 }
 
 // admit delivers and spreads a flood whose signature is good, if it is new.
 func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 	m, p := r.env.Manifest(), &a.packet
-	if !m.Active(a.Origin) || m.Hosts[a.Origin].Key != a.key || !inScope(a.Scope, r.env.Self) ||
+	// The ring is this host's, whatever manifest the flood names. If that made it wider, a liar could spend its origin's allowance abroad on old floods.
+	ring := r.ringOf(a.Origin, &a.Course)
+	onItsCourse := ring.Has(r.env.Self) || a.Beside == block.Never && a.Manifest == m.Number
+	if !m.Active(a.Origin) || m.Hosts[a.Origin].Key != a.key || !onItsCourse ||
 		!r.env.Presence.Observe(&a.statement) || a.Origin == r.env.Self {
 		r.floods.seen.add(p.Entry.Hash())
 		r.stats.Contained++
 		return
 	}
 	s, allowed := r.source(a.Origin, p.Entry.Class()), r.allowanceFor(a.Origin, p.Entry.Port(), p.Entry.Class())
-	if allowed.overRate(from, now) {
+	gate := r.gateFor(a.Origin, p.Entry.Port(), p.Entry.Class())
+	if allowed.overRate(from, now) || gate.isShut(from, now) {
 		r.stats.Limited++
 		return
 	}
@@ -247,9 +252,10 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		r.stats.Replayed++
 		return
 	}
+	gate.charge(from, p, now)
 	p.Trail = s.trail
 	if hadTree := len(a.Tree) > 0; a.Manifest != m.Number { // Its tree is of other links.
-		a.Course = block.Course{Scope: a.Scope}
+		a.Tree, a.Beside = nil, block.AtOnce
 		// Most hosts have seen none of the floods that kept to a tree. A liar that had kept them could spend the origin's allowance.
 		if hadTree && s.window.Behind(a.Sequence) > 0 {
 			a.Beside = block.Never
@@ -260,8 +266,8 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		wait := a.Hold * time.Duration(max(0, a.Depth-(len(place.Up)-1))) / time.Duration(a.Depth+1)
 		r.floods.grownTo(a.Origin).hold = hold{p.Entry.Port(), now + wait}
 	}
-	sent := r.spread(p, &a.Course, place, from, allowed.charge(from, now, p), now)
-	packet := r.describe(p, core.Packet{Path: s.path, Payload: a.Payload, Up: place.Up, Tree: a.Tree})
+	sent := r.spread(p, &a.Course, ring, place, from, allowed.charge(from, now, p), now)
+	packet := r.describe(p, core.Packet{Path: s.path, Payload: a.Payload, Up: place.Up, Tree: a.Tree, Ring: ring})
 	if packet.Class == core.ClassRound && (sent || len(r.floods.undelivered) > 0) {
 		r.floods.undelivered = append(r.floods.undelivered, packet)
 	} else {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -20,29 +20,69 @@ const (
 type unread struct {
 	from *link
 	data []byte
+	// serial counts the connection's frames up to this one, and behind its packets that have come ahead.
+	serial uint64
+	behind int
+	part   part
+	// signed is what the reading of its packetsAlone has found.
+	signed *bool
 }
+
+// cost is about what reading a frame takes. One that only joins the chain has had its signature checked.
+func (u *unread) cost() time.Duration {
+	cost := kiBCost * time.Duration(len(u.data)>>10)
+	if u.part == chainAlone {
+		return cost + frameCost/5
+	}
+	return cost + frameCost
+}
+
+// part is how much of a signed frame is read. One that overtakes others gives up its packets at once, and joins the chain in its turn.
+type part uint8
+
+const (
+	whole part = iota
+	packetsAlone
+	chainAlone
+)
 
 // inbox holds a link's frames that give way to votes.
 type inbox struct {
 	unread      []unread
 	unreadBytes int
+	framesIn    uint64
 	// So many of them are read as soon as the loop is free, and so many by the tick that is under way.
 	soon, inTick int
 	// lately is the bytes that ticks have read. It halves at each.
 	lately int
 }
 
-// appendTrailer ends a frame with a byte that says whether a proof or a round waits for it.
-func appendTrailer(frame wire.Writer, pressing bool) []byte {
-	frame.Bool(pressing)
-	return frame
+// A byte follows each frame. Its bits say that a proof or a round waits for the frame, that its
+// receiver may send ahead, and that the frame holds nothing which must keep its place among messages.
+const (
+	trailerPressing = 1 << iota
+	trailerCredit
+	trailerOvertakes
+)
+
+func (l *link) trailer(now time.Duration) (trailer byte) {
+	if l.foremost {
+		trailer |= trailerPressing
+	}
+	if l.grants(now) {
+		trailer |= trailerCredit
+	}
+	if l.foremost && l.pressing == len(l.packets) {
+		trailer |= trailerOvertakes
+	}
+	return trailer
 }
 
-func cutTrailer(data []byte) (frame []byte, pressing bool) {
+func cutTrailer(data []byte) (frame []byte, trailer byte) {
 	if len(data) == 0 {
-		return nil, false
+		return nil, 0
 	}
-	return data[:len(data)-1], data[len(data)-1] == 1
+	return data[:len(data)-1], data[len(data)-1]
 }
 
 func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
@@ -53,16 +93,29 @@ func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
 	r.stats.FramesReceived++
 	r.stats.BytesReceived += uint64(len(data))
 	r.env.NoteFrame(len(data))
-	data, pressing := cutTrailer(data)
-	l.unread, l.unreadBytes = append(l.unread, unread{l, data}), l.unreadBytes+len(data)
-	if pressing {
+	data, trailer := cutTrailer(data)
+	l.granted = trailer&trailerCredit != 0
+	ahead := block.CountAhead(data)
+	l.framesIn, l.came = l.framesIn+1, l.came+ahead
+	frame := unread{from: l, data: data, serial: l.framesIn, behind: l.came}
+	if l.overtakes(ahead) {
+		r.batch.waiting = append(r.batch.waiting, frame)
+		return
+	}
+	if trailer&trailerOvertakes != 0 && ahead == 0 && len(l.unread) > 0 && l.last.Height > 0 {
+		frame.part, frame.signed = packetsAlone, new(bool)
+		r.batch.waiting = append(r.batch.waiting, frame)
+		frame.part, trailer = chainAlone, 0
+	}
+	l.unread, l.unreadBytes = append(l.unread, frame), l.unreadBytes+len(data)
+	if trailer&trailerPressing != 0 || ahead > 0 {
 		r.batch.include(l, len(l.unread))
 		return
 	}
 	for len(l.unread) > maxUnreadFrames || l.unreadBytes > maxUnreadBytes {
 		r.batch.include(l, 1)
 	}
-	if little := bulk && len(l.unread) < maxBatchFrames && l.unreadBytes < maxBudget; little || r.holds() && (bulk || len(data) >= minBudget) {
+	if little := bulk && len(l.unread) < maxBatchFrames && l.unreadBytes < maxBudget; little || frame.part == chainAlone || r.holds() && (bulk || len(data) >= minBudget) {
 		r.env.WantTick()
 	} else {
 		l.soon = len(l.unread)
@@ -115,7 +168,7 @@ func (r *Relay) readInTick() {
 	}
 	for l := r.leastRead(); l != nil && r.env.Now() < b.readUntil; l = r.leastRead() {
 		size := len(l.unread[0].data)
-		if !r.env.Affords(frameCost + kiBCost*time.Duration(size>>10)) {
+		if !r.env.Affords(l.unread[0].cost()) {
 			return
 		}
 		l.lately += size
@@ -137,6 +190,7 @@ func (r *Relay) leastRead() (least *link) {
 // endTick lets the messages leave, and asks for another tick if frames are left over.
 func (r *Relay) endTick() {
 	r.releaseBulk()
+	r.restsTurn = true
 	if slices.ContainsFunc(r.links, func(l *link) bool { return l.inTick > 0 }) {
 		r.env.WantTick()
 	}

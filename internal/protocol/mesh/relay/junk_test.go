@@ -84,7 +84,9 @@ func FuzzStrayFrameFramesNoRelay(f *testing.F) {
 	}
 	m.send("x b c d", core.ClassRound, "own")
 	m.send("w x b c d", core.ClassRound, "relayed")
+	m.Run(time.Second)
 	m.flood("x", core.ClassRound, "call")
+	m.parcel("w x b c d", "parcel")
 	m.Run(time.Second)
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		m := newAcquaintedMesh(t, edges)

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
@@ -45,12 +46,16 @@ func newMesh(t testing.TB, edges string) *mesh {
 }
 
 func newMeshWith(t testing.TB, edges string, suite keys.Suite) *mesh {
+	return newMeshOf(t, sim.Layout(edges), suite)
+}
+
+func newMeshOf(t testing.TB, body manifest.Body, suite keys.Suite) *mesh {
 	m := &mesh{
 		t: t, got: map[core.HostID][]delivery{}, records: map[core.HostID][][]byte{},
 		carriage: map[core.HostID]core.Carriage{}, shutOut: map[core.HostID]bool{},
 	}
 	starts := uint64(0)
-	m.Mesh = sim.New(sim.Options{Body: sim.Layout(edges), Seed: 1, Suite: suite, Build: func(env *core.Env) *node.Node {
+	m.Mesh = sim.New(sim.Options{Body: body, Seed: 1, Suite: suite, Build: func(env *core.Env) *node.Node {
 		starts++
 		env.Standing, env.Presence, env.Incarnation = m, m, core.Incarnation{Number: starts}
 		n := &node.Node{Env: env, Relay: relay.New(env)}

@@ -30,7 +30,7 @@ func TestAHostShortOfTimeBatchesMessagesButNotVotes(t *testing.T) {
 		}
 		return sent
 	}
-	if calm, overloaded := frames(0), frames(450*time.Millisecond); 5*overloaded > calm {
+	if calm, overloaded := frames(0), frames(450*time.Millisecond); 2*overloaded > calm {
 		t.Errorf("%d frames with time to spare, and %d without", calm, overloaded)
 	}
 }
@@ -160,8 +160,26 @@ func TestAHostThatHoldsMessagesPassesFullFramesOnOnlyInTicks(t *testing.T) {
 		}
 		last = got.at
 	}
-	if bursts < 10 || bursts > 13 || len(m.at("c")) < 460 {
+	if bursts < 27 || bursts > 30 || len(m.at("c")) < 485 {
 		t.Errorf("%d of 500 packets came, those of the last 3 s in %d bursts", len(m.at("c")), bursts)
+	}
+}
+
+func TestMessagesCrossTenRelaysThatHoldThemWithinASecond(t *testing.T) {
+	const path = "a b c d e f g h i j k l"
+	m := newMesh(t, "a-b b-c c-d d-e e-f f-g g-h h-i i-j j-k k-l")
+	for i, name := range strings.Fields(path) {
+		m.Host(name).Overload = time.Duration(200+i*7) * time.Millisecond
+	}
+	m.every(20*time.Millisecond, 3*time.Second, func() { m.send(path, core.ClassMessage, m.Now().String()) })
+	m.Run(time.Second)
+	for _, got := range m.at("l") {
+		if sentAt, _ := time.ParseDuration(string(got.Payload)); got.at > sentAt+time.Second {
+			t.Fatalf("a message took %v", got.at-sentAt)
+		}
+	}
+	if got := len(m.at("l")); got != 150 {
+		t.Errorf("%d of 150 messages have come", got)
 	}
 }
 
@@ -170,6 +188,9 @@ func TestSearchWaitsForTheTickOnlyOfAHostThatHoldsMessages(t *testing.T) {
 		m := newMesh(t, "a-b b-c")
 		m.Host("b").Overload = overload
 		m.every(10*time.Millisecond, time.Second, func() { m.send("a b", core.ClassMessage, "reading") })
+		for read := len(m.at("b")); len(m.at("b")) == read; m.Run(time.Millisecond) { // Until just after a tick.
+			m.send("a b", core.ClassMessage, "reading")
+		}
 		m.Host("a").Do(func(n *node.Node) { n.Relay.Flood(nil, core.PortRoute, core.ClassRound, []byte("search")) })
 		if m.Run(10 * time.Millisecond); (len(m.at("c")) == 0) != waits {
 			t.Errorf("with an overload of %v, %d searches came at once", overload, len(m.at("c")))

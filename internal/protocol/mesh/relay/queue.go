@@ -22,6 +22,8 @@ const (
 	maxLaneWeight = 16
 	// maxOverdraft is how far a flow may go past its turn to finish a group.
 	maxOverdraft = 4 << 10
+	// A receipt has up to smallPayload bytes. It passes up to maxPassed packets of its origin.
+	smallPayload, maxPassed = 96, 128
 	// itemOverhead is about what a queued packet takes in memory, beside its bytes.
 	itemOverhead = 128
 	maxSpares    = 4096
@@ -56,6 +58,8 @@ type item struct {
 	next     *item
 	// from and origin name its lane and its flow.
 	from, origin core.HostID
+	// charged holds the shares that have paid for its turn.
+	charged [3]*share
 }
 
 // line is a list of items, first come first served.
@@ -68,6 +72,29 @@ func (l *line) add(it *item) {
 		l.tail.next = it
 	}
 	l.tail = it
+}
+
+// addMessage lets a small packet pass the larger ones that are for other hosts. Or a host's receipts would wait behind all that it sends elsewhere.
+func (l *line) addMessage(it *item) {
+	if !it.small() {
+		l.add(it)
+		return
+	}
+	at, each := &l.head, l.head
+	for seen := 0; each != nil && seen < maxPassed; seen, each = seen+1, each.next {
+		if each == *at && each.small() || each.Entry.Destination() == it.Entry.Destination() {
+			at = &each.next
+		}
+	}
+	if each != nil || *at == nil {
+		l.add(it)
+	} else {
+		it.next, *at = *at, it
+	}
+}
+
+func (it *item) small() bool {
+	return !it.Flooded && it.Seal == nil && len(it.Payload()) <= smallPayload
 }
 
 // take returns nil if the line is empty.
@@ -135,6 +162,8 @@ type queue struct {
 	bytes int
 	count [numHastes]int
 	spare *spares
+	// longTurn is that of a flow of messages, if it is more than quantum.
+	longTurn int
 	// Mostly all that waits fits in one frame. So packets are only given their places among the shares, of sharedBytes in all, once it does not.
 	newPressing, newOthers line
 	sharedBytes            int
@@ -239,11 +268,17 @@ func (q *queue) place(it *item) {
 	}
 	class := &q.classes[queuedAs]
 	lane := q.child(class, int(it.from), quantum)
-	flow := q.child(lane, int(it.origin)%maxFlows, quantum)
+	turn := quantum
 	if queuedAs == core.ClassMessage {
-		lane.turn = quantum * min(len(lane.children), maxLaneWeight)
+		turn = max(turn, q.longTurn)
 	}
-	flow.add(it)
+	flow := q.child(lane, int(it.origin)%maxFlows, turn)
+	if queuedAs == core.ClassMessage {
+		lane.turn = turn * min(len(lane.children), maxLaneWeight)
+		flow.addMessage(it)
+	} else {
+		flow.add(it)
+	}
 	for _, s := range [...]*share{class, lane, flow} {
 		s.bytes += it.cost
 	}
@@ -274,25 +309,37 @@ func (q *queue) popFitting(picked []*item, among []core.Class) []*item {
 	return append(picked, it)
 }
 
-// pop appends the packet whose turn it is, and those behind it in its flow that
-// share its group: each frame that a group is split over must carry its inclusion proof
-// and its entries again. One of the given classes must hold a packet.
+// pop appends the packet whose turn it is, and those behind it in its flow that share its group: each frame that a group is
+// split over must carry its inclusion proof and its entries again. So messages of the group that are next in other flows come too,
+// out of those flows' later turns. One of the given classes must hold a packet.
 func (q *queue) pop(picked []*item, among []core.Class) []*item {
 	q.shareOut()
 	class := q.dueClass(among)
 	lane := q.due(class)
 	flow := q.due(lane)
-	for group, size := flow.head.Group, 0; ; {
-		it := q.remove(class, lane, flow)
-		picked, size = append(picked, it), size+len(it.Raw)
-		class.credit -= it.cost
-		lane.credit -= it.cost
-		flow.credit -= it.cost
-		if group == nil || flow.head == nil || flow.head.Group != group || size >= maxOverdraft {
-			return picked
+	group, size := flow.head.Group, 0
+	takeRun := func(flow *share) {
+		for more := true; more; more = group != nil && flow.beginsWith(group) && size < maxOverdraft {
+			it := q.remove(class, lane, flow)
+			picked, size = append(picked, it), size+len(it.Raw)
+			it.charged = [...]*share{class, lane, flow}
+			for _, s := range it.charged {
+				s.credit -= it.cost
+			}
 		}
 	}
+	if takeRun(flow); group == nil || class != &q.classes[core.ClassMessage] {
+		return picked
+	}
+	for i := 0; i < group.Entries.Len() && size < maxOverdraft; i++ {
+		if other := lane.children[int(group.Entries.At(i).Origin())%maxFlows]; other != nil && other.beginsWith(group) && other.credit > -maxOverdraft {
+			takeRun(other)
+		}
+	}
+	return picked
 }
+
+func (s *share) beginsWith(group *block.Group) bool { return s.head != nil && s.head.Group == group }
 
 func (q *queue) remove(class, lane, flow *share) *item {
 	it := flow.take()
@@ -303,6 +350,15 @@ func (q *queue) remove(class, lane, flow *share) *item {
 	q.bytes -= it.cost
 	q.count[it.haste]--
 	return it
+}
+
+// refund gives back what the last pop has charged for a message that is dropped. Or a flow that once fell behind would spend all its turns on stale ones.
+func (it *item) refund() {
+	for _, s := range it.charged {
+		if s != nil && it.Entry.Class() == core.ClassMessage {
+			s.credit += it.cost
+		}
+	}
 }
 
 // dueClass returns the first class that has packets and credit. All get their next turn only when there is none.

@@ -55,6 +55,9 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 	} else {
 		l.refused, checks, least = false, in.Groups()/groupsPerCheck, blockChecks*(1+len(in.Skipped))
 	}
+	if in.part != chainAlone {
+		r.noteConduct(in)
+	}
 	r.stats.Signatures += uint64(in.signatures)
 	checks += in.signatures
 	if r.env.Standing.Carriage(l.peer) == core.Removed {
@@ -71,37 +74,77 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 	if in.err != nil {
 		return in.err
 	}
-	if !r.batch.verdicts[in.check] {
+	l.noteTraffic(f, now)
+	if f.Ahead {
+		return r.openAhead(in, now)
+	}
+	if !r.isSigned(in) {
 		return core.ErrBadSignature
 	}
 	statement := f.Accept()
+	if in.part != packetsAlone {
+		if err := r.join(in, &statement, now); err != nil {
+			return err
+		}
+	}
+	if in.part == chainAlone {
+		return nil
+	}
+	r.logReceipt(f.Receipt, now)
+	r.sift(in)
+	if r.env.Presence.Heard(&statement) {
+		r.takePackets(in, now)
+	} else {
+		r.takePresence(l, f)
+	}
+	return nil
+}
+
+// isSigned has a frame that is read twice checked once. One that overtakes must be a later one of the connection's incarnation.
+func (r *Relay) isSigned(in *incoming) bool {
+	switch last := &in.from.last; in.part {
+	case packetsAlone:
+		*in.signed = r.batch.verdicts[in.check] && in.Header.Incarnation == last.Incarnation && in.Header.Height > last.Height
+		return *in.signed
+	case chainAlone:
+		return *in.signed
+	}
+	return r.batch.verdicts[in.check]
+}
+
+// join adds a signed frame to the connection's chain.
+func (r *Relay) join(in *incoming, statement *core.Statement, now time.Duration) error {
+	l, f := in.from, &in.Frame
 	joined, err := r.follow(l, f)
-	if err != nil {
+	if err = errors.Join(err, r.settle(in)); err != nil {
 		return err
 	}
 	if !joined { // Audits begin a span for it, as they do for MaxGap blocks.
 		l.checks.Spend(now, block.MaxGap*blockChecks*checkInterval)
 	}
-	l.newest = f.Header
-	r.logReceipt(f.Receipt, now)
-	if !r.env.Presence.Heard(&statement) {
-		r.takePresence(l, f)
-		return nil
+	if l.newest, l.signer = f.Header, *statement; r.env.Presence.Heard(statement) {
+		r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined}
+		r.accepted.Traffic, r.accepted.Watched = contents(f)
+		r.Accepted.Fire(&r.accepted)
 	}
-	r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined}
-	r.accepted.Traffic, r.accepted.Watched = contents(f)
-	r.Accepted.Fire(&r.accepted)
-	if hasVotes(f) {
+	return nil
+}
+
+func (r *Relay) takePackets(in *incoming, now time.Duration) {
+	l := in.from
+	if hasVotes(&in.Frame) {
 		r.votingUntil = now + votingLull
-		r.Passed.Fire(Passage{l.peer, f.Header.Height})
+		r.Passed.Fire(Passage{l.peer, in.serial})
 	}
-	for i := range f.Runs {
-		if !f.Runs[i].Flooded() {
+	for i := range in.Runs {
+		if run := &in.Runs[i]; len(run.Packets) > 0 && !run.Packets[0].SelfSigned() {
 			r.takeRun(in, i, now)
 		}
 	}
 	r.takeFloods(in, now)
-	return nil
+	for i := range in.sealed {
+		r.takeSealed(l, &in.sealed[i], now)
+	}
 }
 
 // follow checks the frame against the connection's last, and reports whether its chain leads on from that one.
@@ -147,7 +190,7 @@ func contents(f *block.Frame) (traffic, watched bool) {
 			watched = watched || entry.Port() == core.PortWatch
 		}
 	}
-	return false, watched
+	return len(f.Covered) > 0, watched
 }
 
 func hasVotes(f *block.Frame) bool {
@@ -167,7 +210,7 @@ func (r *Relay) takePresence(l *link, f *block.Frame) {
 		run := &f.Runs[i]
 		for j := range run.Packets {
 			p := &run.Packets[j]
-			if run.Flooded() || p.Entry.Port() != core.PortPresence || p.Route().Len() != 2 || !r.cameBy(l, run, p.Route(), 1) {
+			if p.SelfSigned() || p.Entry.Port() != core.PortPresence || p.Route().Len() != 2 || !r.cameBy(l, run, p.Route(), 1) {
 				r.stats.Contained++
 				continue
 			}
@@ -216,16 +259,29 @@ func (r *Relay) trickles(p *block.Packet) bool {
 	return p.Route().Len() == 2 && (port == core.PortProof || port == core.PortPresence)
 }
 
+func (r *Relay) contains(p *block.Packet) bool {
+	return r.env.Standing.Quarantined(p.Entry.Origin()) && !r.trickles(p)
+}
+
 func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Duration) {
-	route, origin := p.Route(), p.Entry.Origin()
-	at := route.Index(r.env.Self)
-	switch {
-	case !r.cameBy(l, run, route, at):
+	switch at := p.Route().Index(r.env.Self); {
+	case !r.cameBy(l, run, p.Route(), at):
 		r.stats.Rejected++
-	case r.env.Standing.Quarantined(origin) && !r.trickles(p):
+	case r.contains(p):
 		r.stats.Contained++
-	case run.Forwarded() && !l.forwarded.fresh(run, p.Entry.Hash()):
+	case run.Forwarded() && !l.forwarded.fresh(run.From, run.At, p.Entry.Hash()):
 		r.stats.Replayed++
+		if at > 2 { // The first relay passes on whatever the origin repeats.
+			l.conduct.Replayed++
+		}
+	default:
+		r.carry(l, p, at, now)
+	}
+}
+
+// carry passes on or delivers a genuine packet, whose route has this host at the given place.
+func (r *Relay) carry(l *link, p *block.Packet, at int, now time.Duration) {
+	switch route, origin := p.Route(), p.Entry.Origin(); {
 	case at+1 < route.Len():
 		next := r.link(route.At(at + 1))
 		if next == nil || (at+2 < route.Len() && !r.env.Manifest().Linked(next.peer, route.At(at+2))) {
@@ -235,7 +291,7 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 		// Only a chain owes bundles their own share. They end at a junction, so their sender can burden no other.
 		haste := ownHaste(p)
 		if haste != withBundles || r.shape().isJunction {
-			haste = l.hasteFor(p, now, r.urgentPrice)
+			haste = l.hasteFor(p, now, r.urgentPriceFor(p))
 		}
 		if haste >= withBulk && r.env.Overload() > 0 && l.sheds(p, now) {
 			r.stats.Limited++

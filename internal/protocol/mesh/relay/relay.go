@@ -27,10 +27,10 @@ type Accepted struct {
 	Traffic, Watched bool
 }
 
-// Passage names a frame by its sender, and the height of its block.
+// Passage names a frame by its sender, and its number on the connection, from 1.
 type Passage struct {
 	From   core.HostID
-	Height uint64
+	Serial uint64
 }
 
 // Traffic counts packets and their bytes.
@@ -44,9 +44,11 @@ func (t *Traffic) add(p *block.Packet) {
 // Stats are a relay's counts since it started.
 type Stats struct {
 	Blocks, FramesSent, FramesReceived, BytesSent, BytesReceived uint64
+	// FramesAhead is the part of FramesSent that was unsigned.
+	FramesAhead uint64
 	// FramesRefused were malformed, badly signed or out of order.
 	FramesRefused uint64
-	// Signatures counts those checked: of frames, of floods, and of inclusion proofs whose group MAC failed.
+	// Signatures counts those checked: of frames, of floods and seals, and of inclusion proofs whose group MAC failed.
 	Signatures uint64
 	// Sent counts a packet once for each link that it left by. Relayed is the part of that from other hosts,
 	// and Routed the part of Relayed that was not flooded.
@@ -106,14 +108,17 @@ func (r *Relay) shape() *shape {
 // neighbour is what outlasts a connection, so that a reset does not wipe the slate.
 type neighbour struct {
 	checks               pace.Allowance
-	forwarded            forwarded
+	forwarded, sealed    forwarded
 	urgent, proofs, bulk [maxFlows]pace.Allowance // By origin.
 	// newest is the header of its last frame.
 	newest block.Header
 	// allBulk is what bulk counts, for all origins together.
 	allBulk pace.Allowance
+	// uncovered counts what it has sent ahead and never signed for.
+	uncovered pace.Allowance
 	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.
 	spoiler bool
+	conduct Conduct
 }
 
 // link is one connection to a neighbour.
@@ -127,10 +132,14 @@ type link struct {
 	refused bool // The last frame was.
 
 	inbox
+	arrears
+	lead
 
 	queue      queue
 	background background
 	brake      brake
+	declared   declared
+	bustle     bustle
 	// crossed holds the floods that the neighbour has sent too, since the queue was last empty.
 	crossed recent
 	// budget is the size of a full frame, which follows the link's speed.
@@ -145,8 +154,9 @@ type link struct {
 	eager bool
 	// urgentDue is when the first of the urgent packets must leave, and auditDue the first audit.
 	urgentDue, auditDue time.Duration
-	// packets are those that are about to leave. full says that more would not fit.
-	packets []block.Packet
+	// packets are those that are about to leave. So many of the first press, and so many have gone ahead. full says that more would not fit.
+	packets         []block.Packet
+	pressing, ahead int
 	// prompt says that the frame being built must not wait for the neighbour's tick, and foremost that it must wait for nothing.
 	full, prompt, foremost bool
 }
@@ -202,6 +212,7 @@ func (r *Relay) linkUp(peer core.HostID) {
 	}
 	r.links = append(r.links, &link{peer: peer, neighbour: r.neighbours[peer], budget: startBudget, queue: queue{spare: &r.spare}, background: background{queue: queue{spare: &r.spare}}})
 	slices.SortFunc(r.links, func(a, b *link) int { return cmp.Compare(a.peer, b.peer) })
+	r.fitLines()
 }
 
 func (r *Relay) linkDown(peer core.HostID) {
@@ -217,6 +228,7 @@ func (r *Relay) linkDown(peer core.HostID) {
 	}
 	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
 	r.Builder.Forget(peer)
+	r.writeOff(l)
 }
 
 // manifestChanged forgets what replaced keys have sent, since their successors may count their incarnations afresh.
@@ -231,6 +243,7 @@ func (r *Relay) manifestChanged() {
 		}
 		for _, n := range r.neighbours {
 			n.forwarded.forget(core.HostID(id))
+			n.sealed.forget(core.HostID(id))
 		}
 	}
 	for i := range r.floods.origins {
@@ -241,6 +254,7 @@ func (r *Relay) manifestChanged() {
 		}
 	}
 	r.manifest, r.urgentPrice, r.shaped = m, urgentPrice(m), shape{}
+	r.fitLines()
 }
 
 // Send implements core.Net.
@@ -277,7 +291,7 @@ func (r *Relay) Room(neighbour core.HostID) int {
 		return maxQueued
 	}
 	// Only this host's own count, or a liar that keeps the chain full would leave it none.
-	return 2*l.budget - l.queue.ownBundles(r.env.Self)
+	return 2*l.voteBudget() - l.queue.ownBundles(r.env.Self)
 }
 
 // Enqueue queues a finished packet for a neighbour, in this host's own share and
@@ -295,6 +309,7 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 	r.serial++
 	it := r.spare.item()
 	it.Packet, it.serial, it.haste, it.queuedAt = *packet, r.serial, haste, now
+	l.noteQueued(it)
 	if r.hold(l, it, from, flow) {
 		return
 	}
@@ -332,6 +347,7 @@ func (r *Relay) deliver(packet *block.Packet, p core.Packet) { r.handOver(r.desc
 func (r *Relay) describe(packet *block.Packet, p core.Packet) core.Packet {
 	entry := &packet.Entry
 	p.Port, p.Class, p.Origin, p.Flooded, p.Raw = entry.Port(), entry.Class(), entry.Origin(), packet.Flooded, packet.Raw
+	p.Seal = packet.Seal
 	r.stats.Delivered[p.Class].add(packet)
 	return p
 }

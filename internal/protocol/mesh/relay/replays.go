@@ -69,7 +69,7 @@ func (r *recent) add(hash *keys.Hash) (forgot bool) {
 
 // forwarded lets one neighbour pass on each routed packet once. The route is
 // under a packet's hash, so a replay must come from the same neighbour. Recent
-// packets are known by hash, and all others by the age of their inclusion proofs.
+// packets are known by hash, and all others by the age of their inclusion proofs or seals.
 type forwarded struct {
 	recent
 	behind []horizon
@@ -83,13 +83,13 @@ type horizon struct {
 }
 
 // fresh reports whether a packet is new, and notes it.
-func (f *forwarded) fresh(run *block.Run, hash *keys.Hash) bool {
-	at := slices.IndexFunc(f.behind, func(h horizon) bool { return h.host == run.From })
+func (f *forwarded) fresh(from core.HostID, sent block.Position, hash *keys.Hash) bool {
+	at := slices.IndexFunc(f.behind, func(h horizon) bool { return h.host == from })
 	if at < 0 {
-		at, f.behind = len(f.behind), append(f.behind, horizon{host: run.From})
+		at, f.behind = len(f.behind), append(f.behind, horizon{host: from})
 	}
 	h := &f.behind[at]
-	if run.At.Compare(h.forgotten) <= 0 || f.has(hash) {
+	if sent.Compare(h.forgotten) <= 0 || f.has(hash) {
 		return false
 	}
 	if f.add(hash) {
@@ -98,8 +98,8 @@ func (f *forwarded) fresh(run *block.Run, hash *keys.Hash) bool {
 			other.forgotten, other.beforeYoung = other.beforeYoung, other.newest
 		}
 	}
-	if run.At.Compare(h.newest) > 0 {
-		h.newest = run.At
+	if sent.Compare(h.newest) > 0 {
+		h.newest = sent
 	}
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -56,7 +57,7 @@ func TestABurstOfVotesIsAllLogged(t *testing.T) {
 	}
 }
 
-func TestAForgedVoteIsDroppedAndConvictsAtOnce(t *testing.T) {
+func TestAForgedVoteIsDroppedAndConvictsWithItsSignedFrame(t *testing.T) {
 	for name, forge := range map[string]func(*mesh){
 		"changed": func(m *mesh) { m.send("a b c", core.ClassRound, "open") },
 		"flooded": func(m *mesh) { m.flood("a", core.ClassRound, "open") },
@@ -68,7 +69,9 @@ func TestAForgedVoteIsDroppedAndConvictsAtOnce(t *testing.T) {
 			m := newAcquaintedMesh(t, "a-b b-c")
 			m.alter(func(p *block.Packet) { rewrite(p, "open", "shut") })
 			forge(m)
-			m.Run(10 * time.Millisecond)
+			if m.Run(10 * time.Millisecond); name == "flooded" {
+				m.Run(relay.CoverDelay)
+			}
 			m.wantConvicted("b", blame.ProofForgedRelay)
 			m.wantPayloads("c")
 		})

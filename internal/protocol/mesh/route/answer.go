@@ -33,6 +33,8 @@ type waitingAnswer struct {
 	Search
 	class core.Class
 	until time.Duration
+	// wide says that the search had left its origin's home, or is a repeat.
+	wide bool
 }
 
 func (a *waitingAnswer) size() int { return len(a.Payload) + packetOverhead }
@@ -44,11 +46,12 @@ func (a *waitingAnswer) price() time.Duration {
 // Reply implements core.Routes.
 func (r *Router) Reply(to core.Packet, port core.Port, class core.Class, payload []byte) bool {
 	sent := len(to.Path) > 1 && r.env.Net.Send(to.Path.Reversed(), port, class, payload)
-	if d := r.destination(to.Origin); !to.Flooded || d == nil || len(payload) > MaxSearchPayload || !r.floodsAnswer(d) {
+	d := r.destination(to.Origin)
+	if !to.Flooded || d == nil || len(payload) > MaxSearchPayload || !r.floodsAnswer(d) {
 		return sent
 	}
 	answer := Search{To: to.Origin, Answer: true, Port: port, Payload: slices.Clone(payload)}
-	r.answers.waiting = append(r.answers.waiting, waitingAnswer{answer, class, r.env.Now() + answerWait})
+	r.answers.waiting = append(r.answers.waiting, waitingAnswer{answer, class, r.env.Now() + answerWait, to.Ring == nil || d.searchedAgain})
 	r.floodAnswers()
 	return true
 }
@@ -74,7 +77,7 @@ func (r *Router) floodAnswers() {
 			all.spent.Spend(now, a.price())
 			// The cap forgives an asker that has had much while nobody else wanted any.
 			r.destinations[a.To].answered = pace.Allowance(now + min(burden(a), answerMemory*answerWait))
-			r.flood(a.Search, a.class)
+			r.flood(a.Search, a.class, a.wide)
 		case a.size() <= room:
 			kept, room = append(kept, a), room-a.size()
 		}

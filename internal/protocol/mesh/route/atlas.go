@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -11,23 +12,25 @@ import (
 
 // Prices, in the unit of all path costs.
 const (
-	// HopCost is the price of one hop over a link and a relay that nothing is known against.
-	HopCost = 100
+	// HopCost is the price of one hop over a usual link and a relay that nothing is known against.
+	HopCost = manifest.HopCost
 	// convictCost sends a path through a quarantined host only if every other
 	// way is absent or has failed again and again: it lies below the highest suspicion.
 	convictCost = 1000 * HopCost
+	// slowCost is about the price of a thin link, and less than that of a thin backup.
+	slowCost = 25 * HopCost
 )
 
 // Atlas is the mesh as one manifest and one set of proofs show it. It never
 // changes, so work beside the loop may use it.
 type Atlas struct {
-	*graph.Graph
+	*manifest.Mesh
 	Manifest           *manifest.Manifest
 	convicted, removed wire.Bits
 }
 
 func (a *Atlas) withStanding(standing core.Standing) *Atlas {
-	next := &Atlas{Graph: a.Graph, Manifest: a.Manifest}
+	next := &Atlas{Mesh: a.Mesh, Manifest: a.Manifest}
 	for v := range a.Len() {
 		if standing.Quarantined(core.HostID(v)) {
 			next.convicted.Add(v)
@@ -62,16 +65,16 @@ func (a *Atlas) intact(path core.Path) bool {
 	return a.walkable(path) && !slices.ContainsFunc(relaysOf(path), func(relay core.HostID) bool { return a.Convicted(int(relay)) })
 }
 
-// Cost is a graph.Cost that counts hops and shuns quarantined hosts. It
+// Cost is a graph.Cost that goes by the manifest's prices and shuns quarantined hosts. It
 // shuns them while they still carry, so that paths have moved before links go.
-func (a *Atlas) Cost(_, to int) int {
+func (a *Atlas) Cost(from, to int) int {
 	switch {
 	case a.removed.Has(to):
 		return graph.Impassable
 	case a.convicted.Has(to):
-		return convictCost
+		return convictCost - HopCost + a.Mesh.Cost(from, to)
 	}
-	return HopCost
+	return a.Mesh.Cost(from, to)
 }
 
 // Scope returns the hosts for a flood among the hosts that it is for: those
@@ -89,6 +92,20 @@ func (a *Atlas) Scope(among wire.Bits, reach func(v int) bool) wire.Bits {
 		}
 	}
 	return scope
+}
+
+// Slowed returns cost with a price on each link that an end reports as slow. A liar can only drive paths away from itself.
+func Slowed(cost graph.Cost, outages *core.Outages) graph.Cost {
+	if len(outages.Slow) == 0 {
+		return cost
+	}
+	return func(from, to int) int {
+		price := cost(from, to)
+		if price != graph.Impassable && outages.Slow[manifest.Between(core.HostID(from), core.HostID(to))] {
+			price += slowCost
+		}
+		return price
+	}
 }
 
 // Shunning returns cost with a price on each relay and link of the paths, so
@@ -123,6 +140,16 @@ func Hosts(nodes []int) core.Path {
 	return path
 }
 
+// RoundTrip returns how long a small packet and its answer take on a path's links, by their declared delays and rates.
+// It leaves out all work and queues, and is zero where nothing is declared.
+func RoundTrip(m *manifest.Manifest, path core.Path) (trip time.Duration) {
+	const frameBytes = 512
+	for i := 1; i < len(path); i++ {
+		trip += 2 * m.Line(path[i-1], path[i]).Time(frameBytes)
+	}
+	return trip
+}
+
 // SetOf returns the set of the hosts in the lists.
 func SetOf(lists ...[]core.HostID) (set wire.Bits) {
 	for _, list := range lists {
@@ -151,7 +178,7 @@ func NewAtlases(env *core.Env) *Atlases {
 // Current returns the same atlas until the manifest or a host's standing changes.
 func (a *Atlases) Current() *Atlas {
 	if m := a.env.Manifest(); a.atlas == nil || a.atlas.Manifest != m {
-		a.atlas, a.stale = &Atlas{Graph: m.Graph(), Manifest: m}, true
+		a.atlas, a.stale = &Atlas{Mesh: m.Mesh(), Manifest: m}, true
 	}
 	if a.stale {
 		a.atlas, a.stale = a.atlas.withStanding(a.env.Standing), false

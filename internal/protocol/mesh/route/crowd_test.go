@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func spurs(n int) string {
@@ -57,6 +58,7 @@ func TestHostsOnDeadEndsShareTheBudgetForSearches(t *testing.T) {
 }
 
 func TestBusyHostsInACrowdFloodFewSearchesAndFewerAnswers(t *testing.T) {
+	tooltest.Slow(t)
 	const seconds = 60
 	e := crowdOf(60)
 	for _, h := range e.Hosts {
@@ -75,6 +77,7 @@ func TestBusyHostsInACrowdFloodFewSearchesAndFewerAnswers(t *testing.T) {
 }
 
 func TestFiftyColludersDoNotSilenceABusyHostsSearches(t *testing.T) {
+	tooltest.Slow(t)
 	e := crowdOf(51)
 	honest, d := e.Hosts[3], e.Host("d").ID
 	honest.Overload = 100 * time.Millisecond

@@ -104,6 +104,9 @@ func (r *Router) shunned(atlas *Atlas, from core.HostID) (all []Avoided) {
 		}
 		all = append(all, Avoided{Host: core.HostID(v), Peer: core.HostID(v), Why: why})
 	}
+	for _, host := range atlas.Manifest.Avoided {
+		all = append(all, Avoided{Host: host, Peer: host, Why: "the manifest avoids it"})
+	}
 	if from != r.env.Self {
 		return all
 	}

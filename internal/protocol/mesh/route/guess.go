@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -10,12 +11,17 @@ import (
 // maxDetours bounds the searches of one guess.
 const maxDetours = 24
 
+// A host that has been on no search's trail for unheardAfter costs unheardCost more, in a guess that goes by trails.
+const unheardAfter, unheardCost = 3 * time.Second, 10 * HopCost
+
 // guess returns a path that has not failed, or nil. It draws a few relays that would explain all the failed
 // paths and yet leave one open, and goes round those.
 //
 // Suspicion cannot do this. It judges each relay apart, so it ends by blaming the narrow places that all paths
 // share, and then learns nothing from further losses.
-func (r *Router) guess(d *destination, failed []core.Path) core.Path {
+//
+// Trails show which hosts a partition has left. They can be forged, and say nothing of droppers, so only some guesses go by them.
+func (r *Router) guess(d *destination, failed []core.Path, byTrails bool) core.Path {
 	if len(failed) < searchAfter || d.losses > keenTries && !d.reached || !r.affords(spareDebt) {
 		return nil
 	}
@@ -26,6 +32,9 @@ func (r *Router) guess(d *destination, failed []core.Path) core.Path {
 		price := atlas.Cost(a, b)
 		if price == graph.Impassable || accused[b] || a == from && r.down.Has(b) {
 			return graph.Impassable
+		}
+		if byTrails && r.env.Now() > r.heardAt[core.HostID(b)]+unheardAfter {
+			price += unheardCost
 		}
 		return price + int(50*HopCost*r.suspicion.doubt(a))
 	}

@@ -92,13 +92,13 @@ func (s *Suspicion) Gathered(tree graph.Tree, fate func(host int) Fate) {
 		in, out, chances byRate
 		used, relays     bool
 	}
-	branches := make([]branch, len(tree.Parent))
-	for _, v := range tree.Order {
-		branches[v].in = byRate{1, 1, 1, 1, 1, 1}
+	branches, reached := make([]*branch, len(tree.Parent)), make([]branch, len(tree.Order))
+	for i, v := range tree.Order {
+		branches[v], reached[i].in = &reached[i], byRate{1, 1, 1, 1, 1, 1}
 	}
 	link := func(v int) int { return s.graph.EdgeIndex(v, tree.Parent[v]) }
 	for _, v := range slices.Backward(tree.Order[1:]) {
-		b, parent, own := &branches[v], &branches[tree.Parent[v]], fate(v)
+		b, parent, own := branches[v], branches[tree.Parent[v]], fate(v)
 		// A link that is gone was in another manifest.
 		b.used = (b.relays || own != Unknown) && link(v) != graph.Unreachable
 		if !b.used {
@@ -113,7 +113,7 @@ func (s *Suspicion) Gathered(tree graph.Tree, fate func(host int) Fate) {
 	}
 	branches[tree.Order[0]].chances[0] = 1
 	for _, v := range tree.Order[1:] {
-		if b := &branches[v]; b.used {
+		if b := branches[v]; b.used {
 			b.chances = s.links[link(v)].judge(&branches[tree.Parent[v]].chances, &b.out, linkPrior)
 			if b.relays {
 				b.chances = s.relays[v].judge(&b.chances, &b.in, relayPrior)

@@ -31,6 +31,7 @@ func (r *Router) Lost(path core.Path) {
 	}
 	d.lostAt = now
 	r.blame(path)
+	r.tell(core.Unanswered, path)
 	d.failed = append(append(d.failed, d.others...), path)
 	d.failed = d.failed[max(0, len(d.failed)-maxFailed):]
 	if d.losses == 0 {
@@ -50,6 +51,7 @@ func (r *Router) Hint(path core.Path) bool {
 		return false
 	}
 	r.suspicion.Alive(path[len(path)-1])
+	r.heardAt[path[len(path)-1]] = r.env.Now()
 	// The host can be reached, so searches are worth their cost.
 	d.searchGap = min(d.searchGap, searchGap)
 	d.reached = d.losses > 0
@@ -98,7 +100,7 @@ func (r *Router) Detour(path core.Path) core.Path {
 func (r *Router) otherPaths(d *destination, size int) []core.Path {
 	tried := append(slices.Clip(d.failed), d.path)
 	for d.path != nil && len(tried) <= len(d.failed)+copies {
-		path := r.guess(d, tried)
+		path := r.guess(d, tried, len(tried) == len(d.failed)+copies)
 		if path == nil {
 			break
 		}
@@ -121,7 +123,7 @@ func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Pat
 			}
 			return HopCost
 		}
-	} else if path := r.guess(d, d.failed); path != nil {
+	} else if path := r.guess(d, d.failed, false); path != nil {
 		return path
 	}
 	return Hosts(atlas.CheapestPath(int(r.env.Self), int(to), Shunning(cost, d.failed[len(d.failed)-shunned:]...)))

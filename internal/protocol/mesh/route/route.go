@@ -36,6 +36,8 @@ type Router struct {
 	// down holds the neighbours to which a connection has ended and not come back, or was
 	// needed and has never begun. met holds those to which one has begun.
 	down, met wire.Bits
+	// heardAt holds when each host was last on the trail of a search.
+	heardAt map[core.HostID]time.Duration
 	// best holds the cheapest paths under bestFor, as of bestAt.
 	best    graph.Tree
 	bestFor *Atlas
@@ -88,7 +90,7 @@ type trouble struct {
 // New makes the router, and sets env.Routes.
 func New(env *core.Env) *Router {
 	r := &Router{env: env, atlases: NewAtlases(env), destinations: map[core.HostID]*destination{}, luck: 2 * env.Rand.Float64()}
-	r.crowd.counted = pace.Allowances[core.HostID]{}
+	r.crowd.counted, r.heardAt = pace.Allowances[core.HostID]{}, map[core.HostID]time.Duration{}
 	env.Routes, env.Ports[core.PortRoute], env.Ports[core.PortAnswer] = r, r.receive, r.receive
 	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.met.Add(int(peer)); r.bestFor = nil })
 	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })
@@ -144,9 +146,9 @@ func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
 // cost prices hops from this host. Among equally short paths it prefers relays
 // with few links, which carry least, and then its own draw, so that senders spread out.
 func (r *Router) cost(atlas *Atlas) graph.Cost {
-	self := int(r.env.Self)
+	self, base := int(r.env.Self), Slowed(atlas.Cost, &r.env.Outages)
 	return r.suspicion.Price(func(from, to int) int {
-		price := atlas.Cost(from, to)
+		price := base(from, to)
 		switch {
 		case price == graph.Impassable:
 			return price
@@ -198,6 +200,7 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 	if d == nil {
 		return
 	}
+	r.env.Mishaps.Fire(core.Mishap{Kind: core.Answered, Path: path})
 	atlas, now, late := r.atlas(), r.env.Now(), r.late(path, roundTrip)
 	// A slow path is better than none, and any other is better than a slow one.
 	// Nor is one kept that its users have left.
@@ -217,13 +220,15 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 		r.suspicion.Passed(path)
 	} else if now-d.lostAt >= lossGap {
 		r.blame(path)
+		r.tell(core.LatePacket, path)
 		d.lostAt, d.reviewAt = now, 0
 	}
 }
 
-// late judges a round trip by those of all this host's paths, so a mesh that is slow everywhere has no suspects.
+// late judges what a round trip adds to its links' declared times, by those of all this host's paths, so a mesh that is slow everywhere has no suspects.
 func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
 	hops := len(path) + 2 // The work at its ends is worth three.
+	roundTrip = max(0, roundTrip-RoundTrip(r.env.Manifest(), path))
 	switch sample := roundTrip / time.Duration(hops); {
 	case r.hopTime == 0:
 		r.hopTime = sample
@@ -239,6 +244,7 @@ func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
 func (r *Router) Refused(host core.HostID) {
 	r.atlas()
 	r.suspicion.Suspect(host)
+	r.tell(core.RefusedAudit, core.Path{r.env.Self, host})
 	r.bestFor = nil
 }
 

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 )
 
 // MaxSearchPayload is the largest packet that a search carries.
@@ -27,6 +29,9 @@ const (
 	searchOverloads, heldGap = 4, 2 * time.Second
 	// mostHeeded bounds that, near the crowd that fifty colluders can make, so that it adds little to their power.
 	mostHeeded = 280
+	// Where only floods get through, searches carry the messages, and a long wait would only make the next one larger.
+	// So one to a host that has answered waits lifelineGap at most, while the mesh is within its budget.
+	lifelineGap, lifelineCrowd = 1500 * time.Millisecond, 80
 )
 
 // Search is a flooded packet for one host. It carries a core's own packet where
@@ -72,8 +77,9 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	}
 	r.searches.Spend(now, price)
 	r.searchedAt, r.luck = now, 2*r.env.Rand.Float64()*float64(price)/float64(searchGap)
+	again := d.searchGap > 0
 	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, searchGap), lastSearchGap)
-	return r.flood(s, class)
+	return r.flood(s, class, again)
 }
 
 // Searches implements core.Routes. It holds a host's searches together to its share of the mesh's budget.
@@ -99,18 +105,27 @@ func (r *Router) Searches(to core.HostID) bool {
 		spread := time.Duration(len(r.env.Manifest().Hosts)*int(1+hold/core.TickGap)) * spreadPerHost
 		since, gap = max(since, d.searchedAt), max(gap, spread)
 	}
-	return float64(now-since) >= r.luck*float64(gap)
+	lifeline := d.reached && hold == 0 && others <= lifelineCrowd
+	return float64(now-since) >= r.luck*float64(gap) || lifeline && now >= d.searchedAt+lifelineGap && now >= since+searchGap
 }
 
-func (r *Router) flood(s Search, class core.Class) bool {
+// flood keeps to this host's home if the other is a fellow voter, unless it is a repeat.
+func (r *Router) flood(s Search, class core.Class, again bool) bool {
 	r.floods++
 	r.env.Log.Debug("flooding a search", "to", s.To, "answer", s.Answer, "bytes", len(s.Payload))
 	s.Serial = r.env.Rand.Uint64()
+	port := core.PortRoute
+	if s.Answer {
+		port = core.PortAnswer
+	}
+	if near := scope.Of(r.env.Manifest()).Toward(r.env.Self, s.To); near.Bound == block.AtHome && !again {
+		return r.env.Net.Cast(near, port, class, s.Encode())
+	}
 	// A search goes to dead ends too. The hosts there would otherwise see no crowd, and search at full speed.
 	if !s.Answer {
-		return r.env.Net.Flood(nil, core.PortRoute, class, s.Encode())
+		return r.env.Net.Flood(nil, port, class, s.Encode())
 	}
-	return r.env.Net.Flood(r.atlas().Scope(SetOf([]core.HostID{r.env.Self, s.To}), nil), core.PortAnswer, class, s.Encode())
+	return r.env.Net.Flood(r.atlas().Scope(SetOf([]core.HostID{r.env.Self, s.To}), nil), port, class, s.Encode())
 }
 
 func (r *Router) receive(p core.Packet) {

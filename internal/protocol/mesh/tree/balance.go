@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
@@ -21,7 +22,7 @@ const (
 	aimShare, passShare = 0.45, 0.75
 	// lightLoad is a number of replies a second that is not worth a detour.
 	lightLoad = 50
-	// maxStretch bounds how many more hops balance may add to a round. The longest round sets the p99, so it gets less.
+	// maxStretch bounds how much longer balance may make a round's ways. The longest round sets the p99, so it gets less.
 	maxStretch, maxLongestStretch = 1.3, 1.05
 )
 
@@ -36,46 +37,80 @@ func tolled(atlas *route.Atlas, tolls []int) graph.Cost {
 	}
 }
 
+// until returns the cheapest paths from root, as far as it takes to reach all these hosts. So its work goes by the region.
+func until(atlas *route.Atlas, root int, cost graph.Cost, hosts wire.Bits) graph.Tree {
+	left := hosts.Count()
+	return atlas.CheapestUntil(root, cost, func(v int) bool {
+		if hosts.Has(v) {
+			left--
+		}
+		return left == 0
+	})
+}
+
 // demand is one authority's replies.
 type demand struct {
 	id     manifest.AuthorityID
 	root   int
 	voters []core.HostID
-	// shortest is its tree until that has met a toll.
-	shortest graph.Tree
-	tolled   bool
-	// maxHops bounds its tree's hops.
-	maxHops int
+	tolled bool
+	// maxLength bounds its tree's length.
+	maxLength int
 	// rate is its rounds a second, and load the replies a second that it puts through each relay.
 	rate float64
-	load []float64
+	load []relayed
 }
 
-func demandsOf(atlas *route.Atlas) (demands []*demand) {
-	m := atlas.Manifest
-	for id, a := range m.Authorities {
-		acting := slices.IndexFunc(a.Openers, func(host core.HostID) bool { return !atlas.Convicted(int(host)) })
-		if a.Retired || acting < 0 {
+type relayed struct {
+	relay int
+	rate  float64
+}
+
+// demandOf returns nil for an authority that holds no rounds.
+func demandOf(atlas *route.Atlas, id int) *demand {
+	m, a := atlas.Manifest, &atlas.Manifest.Authorities[id]
+	acting := slices.IndexFunc(a.Openers, func(host core.HostID) bool { return !atlas.Convicted(int(host)) })
+	if a.Retired || acting < 0 {
+		return nil
+	}
+	d := &demand{id: manifest.AuthorityID(id), root: int(a.Openers[acting]), rate: 1 / a.Period.Seconds()}
+	for _, agent := range a.Voters {
+		if host := m.Agents[agent].Host; !atlas.Convicted(int(host)) {
+			d.voters = append(d.voters, host)
+		}
+	}
+	slices.Sort(d.voters)
+	d.voters = slices.Compact(d.voters)
+	return d
+}
+
+// demandsAround returns the demands of the authorities that self may open for, and of those with a host among theirs or on their shortest paths.
+func demandsAround(atlas *route.Atlas, self core.HostID) (demands []*demand) {
+	var region wire.Bits
+	for id, a := range atlas.Manifest.Authorities {
+		d := demandOf(atlas, id)
+		if d == nil {
 			continue
 		}
-		d := &demand{id: manifest.AuthorityID(id), root: int(a.Openers[acting]), rate: 1 / a.Period.Seconds(), load: make([]float64, atlas.Len())}
-		for _, agent := range a.Voters {
-			if host := m.Agents[agent].Host; !atlas.Convicted(int(host)) {
-				d.voters = append(d.voters, host)
-			}
+		if demands = append(demands, d); slices.Contains(a.Openers, self) {
+			region.Add(d.root)
+			addPaths(&region, d.search(atlas, nil), route.SetOf(d.voters))
 		}
-		slices.Sort(d.voters)
-		d.voters = slices.Compact(d.voters)
-		demands = append(demands, d)
 	}
-	return demands
+	return slices.DeleteFunc(demands, func(d *demand) bool {
+		return !region.Has(d.root) && !slices.ContainsFunc(d.voters, func(v core.HostID) bool { return region.Has(int(v)) })
+	})
+}
+
+func (d *demand) search(atlas *route.Atlas, tolls []int) graph.Tree {
+	return until(atlas, d.root, tolled(atlas, tolls), route.SetOf(d.voters))
 }
 
 // tree returns the cheapest tree under the tolls, which it halves until the voters are near enough.
 func (d *demand) tree(atlas *route.Atlas, tolls []int) graph.Tree {
 	for {
-		tree := atlas.Cheapest(d.root, tolled(atlas, tolls))
-		if d.hops(tree) <= d.maxHops || slices.Max(tolls) == 0 {
+		tree := d.search(atlas, tolls)
+		if d.length(atlas, tree) <= d.maxLength || slices.Max(tolls) == 0 {
 			return tree
 		}
 		for v := range tolls {
@@ -84,41 +119,69 @@ func (d *demand) tree(atlas *route.Atlas, tolls []int) graph.Tree {
 	}
 }
 
-// hops adds up the longest ways of a round's replies: a close vote needs nearly all ballots, and the other two steps a quorum.
-func (d *demand) hops(tree graph.Tree) int {
-	return hopsToReach(tree, d.voters, 99) + 2*hopsToReach(tree, d.voters, quorumPercent)
+// length adds up the prices of the longest ways of a round's replies: a close vote needs nearly all ballots, and the other two steps a quorum.
+func (d *demand) length(atlas *route.Atlas, tree graph.Tree) int {
+	ways := waysTo(tree, d.voters, atlas.Price)
+	return ways.within(99) + 2*ways.within(quorumPercent)
 }
 
-// carry puts the demand on a tree, and adds its load to total.
-func (d *demand) carry(tree graph.Tree, total []float64) {
-	clear(d.load)
+// carry puts the demand on a tree.
+func (d *demand) carry(tree graph.Tree) {
+	load := make([]float64, len(tree.Parent))
 	for _, v := range d.voters {
 		if tree.Parent[v] != graph.Unreachable {
-			d.load[tree.Parent[v]] += d.rate
+			load[tree.Parent[v]] += d.rate
 		}
 	}
+	d.load = d.load[:0]
 	for _, v := range slices.Backward(tree.Order) {
-		d.load[tree.Parent[v]] += d.load[v]
-	}
-	d.load[d.root] = 0
-	for v, load := range d.load {
-		total[v] += load
+		if v != d.root && load[v] > 0 {
+			load[tree.Parent[v]] += load[v]
+			d.load = append(d.load, relayed{v, load[v]})
+		}
 	}
 }
 
-// planTolls returns the tolls for the authorities that self may open for. Every opener works out the same plan, and keeps its own part.
-// Each authority in turn takes its load off the mesh, and puts it back where the others' load makes it cheapest.
+func (d *demand) addTo(total []float64, sign float64) {
+	for _, l := range d.load {
+		total[l.relay] += sign * l.rate
+	}
+}
+
+// planTolls returns the tolls for the authorities that self may open for. The openers of a region work out the same plan, or nearly, and keep their own parts.
 func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]int {
-	demands, total := demandsOf(atlas), make([]float64, atlas.Len())
+	return balance(atlas, demandsAround(atlas, self), func(a *manifest.Authority) bool { return slices.Contains(a.Openers, self) })
+}
+
+// Forecast returns the tree of each authority's first host in a sound mesh, for sizing. It balances all at once, and hosts only their region's.
+func Forecast(m *manifest.Manifest) map[manifest.AuthorityID]graph.Tree {
+	atlas, trees := &route.Atlas{Mesh: m.Mesh(), Manifest: m}, map[manifest.AuthorityID]graph.Tree{}
+	var demands []*demand
+	for id := range m.Authorities {
+		if d := demandOf(atlas, id); d != nil && len(d.voters) > 0 {
+			demands = append(demands, d)
+		}
+	}
+	tolls := balance(atlas, demands, func(*manifest.Authority) bool { return true })
+	for _, d := range demands {
+		trees[d.id] = d.search(atlas, tolls[d.id])
+	}
+	return trees
+}
+
+// balance returns the tolls of the wanted authorities. Each in turn takes its load off the mesh, and puts it back where the others' load makes it cheapest.
+func balance(atlas *route.Atlas, demands []*demand, wanted func(*manifest.Authority) bool) map[manifest.AuthorityID][]int {
+	total := make([]float64, atlas.Len())
 	longest := 0
 	for _, d := range demands {
-		d.shortest = atlas.Cheapest(d.root, atlas.Cost)
-		d.maxHops = d.hops(d.shortest)
-		d.carry(d.shortest, total)
-		longest = max(longest, d.maxHops)
+		shortest := d.search(atlas, nil)
+		d.maxLength = d.length(atlas, shortest)
+		d.carry(shortest)
+		d.addTo(total, 1)
+		longest = max(longest, d.maxLength)
 	}
 	for _, d := range demands {
-		d.maxHops = int(math.Ceil(min(maxStretch*float64(d.maxHops), maxLongestStretch*float64(longest))))
+		d.maxLength = route.HopCost * int(math.Ceil(min(maxStretch*float64(d.maxLength), maxLongestStretch*float64(longest))/route.HopCost))
 	}
 	leastAim := max(aimShare*slices.Max(total), lightLoad)
 	own := map[manifest.AuthorityID][]int{}
@@ -126,21 +189,15 @@ func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]
 	for range balancePasses {
 		aim := max(leastAim, passShare*slices.Max(total))
 		for _, d := range demands {
-			paid := 0
+			d.addTo(total, -1)
 			for v := range total {
-				total[v] -= d.load[v]
 				tolls[v] = toll(total[v] / aim)
-				if d.load[v] > 0 {
-					paid += tolls[v]
-				}
 			}
-			d.tolled = d.tolled || paid > 0
-			if d.tolled {
-				d.carry(d.tree(atlas, tolls), total)
-			} else {
-				d.carry(d.shortest, total)
+			if d.tolled = d.tolled || slices.ContainsFunc(d.load, func(l relayed) bool { return tolls[l.relay] > 0 }); d.tolled {
+				d.carry(d.tree(atlas, tolls))
 			}
-			if slices.Contains(atlas.Manifest.Authorities[d.id].Openers, self) {
+			d.addTo(total, 1)
+			if wanted(&atlas.Manifest.Authorities[d.id]) {
 				own[d.id] = slices.Clone(tolls)
 			}
 		}

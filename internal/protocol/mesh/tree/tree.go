@@ -32,16 +32,24 @@ type Tree struct {
 	// Depth is the hops within which it holds a quorum of the hosts.
 	Depth int
 	hosts wire.Bits
+	// lostAtFirst counts its links that were known to be down when it was chosen.
+	lostAtFirst int
+	excused     bool
 }
 
 // Planner makes one host's trees.
 type Planner struct {
+	// Cut fires when a link is newly said to be lost.
+	Cut core.Signal
+
 	env     *core.Env
 	atlases *route.Atlases
 	// doubts is kept apart from the router's, because a relay may drop replies and pass all else.
-	doubts route.Suspicion
+	doubts   route.Suspicion
+	silences map[int]silence
 	// down holds the neighbours to which a connection has ended and not come back.
 	down wire.Bits
+	cuts cuts
 	// tolls holds each relay's extra price, for each authority that this host may open for.
 	tolls map[manifest.AuthorityID][]int
 	// busy is set while a plan is due or being made. ready tells a starting host that the first is done.
@@ -51,9 +59,10 @@ type Planner struct {
 
 // New returns a planner, which makes its first plan before the host says that it can vote.
 func New(env *core.Env, atlases *route.Atlases) *Planner {
-	p := &Planner{env: env, atlases: atlases, ready: env.CatchUp.Need("reply trees")}
+	p := &Planner{env: env, atlases: atlases, silences: map[int]silence{}, ready: env.CatchUp.Need("reply trees")}
 	env.LinkUp.Watch(func(peer core.HostID) { p.down.Remove(int(peer)) })
 	env.LinkDown.Watch(func(peer core.HostID) { p.down.Add(int(peer)) })
+	p.watchCuts()
 	env.Started.Watch(p.plan)
 	env.ManifestChanged.Watch(p.plan)
 	env.StandingChanged.Watch(p.planSoon)
@@ -108,27 +117,39 @@ func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, a
 		return nil
 	}
 	atlas, self := p.atlases.Current(), int(p.env.Self)
-	price := p.suspicion().Price(guided(tolled(atlas, tolls), guide, atlas.Len()))
-	t := &Tree{Manifest: atlas.Manifest, Tree: atlas.Cheapest(self, func(from, to int) int {
+	price := p.suspicion().Price(guided(route.Slowed(tolled(atlas, tolls), &p.env.Outages), guide, atlas.Len()))
+	wanted := route.SetOf(voters)
+	for host := range audience.All() {
+		wanted.Add(host)
+	}
+	t := &Tree{Manifest: atlas.Manifest, Tree: until(atlas, self, func(from, to int) int {
 		if from == self && p.down.Has(to) {
 			return graph.Impassable
 		}
 		cost := price(from, to)
-		if cost != graph.Impassable && p.env.Outages.Down(core.HostID(from), core.HostID(to)) {
+		if cost != graph.Impassable && p.lost(from, to) {
 			cost += lostLinkCost
 		}
 		return cost
-	})}
-	for end := range audience.All() {
-		for v := end; t.Parent[v] != graph.Unreachable && !t.hosts.Has(v); v = t.Parent[v] {
-			t.hosts.Add(v)
-		}
-	}
-	t.Code, t.Depth = block.EncodeTree(atlas.Manifest, p.env.Self, t.Tree, t.hosts), hopsToReach(t.Tree, voters, quorumPercent)
+	}, wanted)}
+	addPaths(&t.hosts, t.Tree, audience)
+	t.lostAtFirst = p.lostLinks(t)
+	t.Code, t.Depth = block.EncodeTree(atlas.Manifest, p.env.Self, t.Tree, t.hosts), waysTo(t.Tree, voters, func(_, _ int) int { return 1 }).within(quorumPercent)
 	if len(t.Code) == 0 || len(t.Code) > block.MaxTree {
 		return nil
 	}
 	return t
+}
+
+// addPaths adds to a set the hosts on a tree's paths to the ends.
+func addPaths(set *wire.Bits, tree graph.Tree, ends wire.Bits) {
+	var added wire.Bits
+	for end := range ends.All() {
+		for v := end; tree.Parent[v] != graph.Unreachable && !added.Has(v); v = tree.Parent[v] {
+			added.Add(v)
+			set.Add(v)
+		}
+	}
 }
 
 // guided adds strayCost to each link that a guide lacks.
@@ -152,6 +173,7 @@ func guided(base graph.Cost, guide []manifest.Link, hosts int) graph.Cost {
 // Weigh takes the fate of the replies that were to come up a tree.
 func (p *Planner) Weigh(t *Tree, fate func(host int) route.Fate) {
 	p.suspicion().Gathered(t.Tree, fate)
+	p.tell(t, fate)
 }
 
 // Holds reports whether the tree reaches all these hosts.
@@ -162,6 +184,11 @@ func (t *Tree) Holds(hosts wire.Bits) bool {
 		}
 	}
 	return true
+}
+
+// RoundTrip is route.RoundTrip for the tree's path to a host, and zero for one that it does not reach.
+func (t *Tree) RoundTrip(host core.HostID) time.Duration {
+	return route.RoundTrip(t.Manifest, route.Hosts(t.Path(int(host))))
 }
 
 // Brought reports whether a packet came up the tree.
@@ -177,20 +204,26 @@ func (t *Tree) Brought(came core.Path) bool {
 // quorumPercent is the share of the voters that a call needs.
 const quorumPercent = 67
 
-// hopsToReach returns the hops within which a tree holds a share, below 100, of the voters that it reaches.
-func hopsToReach(tree graph.Tree, voters []core.HostID, percent int) int {
-	depth := make([]int, len(tree.Parent))
+// ways holds the lengths of some paths, in rising order, after a zero.
+type ways []int
+
+// waysTo measures a tree's paths to the voters that it reaches.
+func waysTo(tree graph.Tree, voters []core.HostID, price graph.Cost) ways {
+	length := make([]int, len(tree.Parent))
 	for _, v := range tree.Order {
 		if parent := tree.Parent[v]; parent != v {
-			depth[v] = depth[parent] + 1
+			length[v] = length[parent] + price(parent, v)
 		}
 	}
-	hops := []int{0}
+	all := ways{0}
 	for _, v := range voters {
-		if depth[v] > 0 {
-			hops = append(hops, depth[v])
+		if length[v] > 0 {
+			all = append(all, length[v])
 		}
 	}
-	slices.Sort(hops)
-	return hops[len(hops)*percent/100]
+	slices.Sort(all)
+	return all
 }
+
+// within returns the length that is enough for a share of them, below 100.
+func (w ways) within(percent int) int { return w[len(w)*percent/100] }

@@ -41,41 +41,59 @@ func TestHowManyRefereesAVoterNeeds(t *testing.T) {
 	}
 }
 
-// It tries every electorate of up to seven hosts with one to three agents each, every set of answers, and every quorum.
-func TestRefereesShareAnHonestVoterWithEveryQuorum(t *testing.T) {
+// eachElectorate tries every electorate of two to seven hosts with one to three agents each. Member 0 may have any weight.
+func eachElectorate(try func(agents []int, a tally.Agreement)) {
 	for n, shapes := 2, 9; n <= 7; n, shapes = n+1, shapes*3 {
 		for shape := range shapes {
 			var held []int
 			for rest := shape; len(held) < n; rest /= 3 {
 				held = append(held, 1+rest%3)
 			}
-			if !slices.IsSorted(held[1:]) {
-				continue
-			}
-			a := electorateOf(held...)
-			for others := 0; others < 1<<n-2; others += 2 { // Everyone else has its own test.
-				if !agreement.Referees(a, membersOf(others), nil, 0) {
-					continue
-				}
-				for quorum := range 1 << n {
-					shared := membersOf(quorum & others)
-					if a.IsQuorum(membersOf(quorum)) && (3*shared.Count() < n || 3*a.Agents(shared) < len(a.Voters)) {
-						t.Fatalf("with %v agents, all that referees %b share with quorum %b may lie", held, others, quorum)
-					}
-				}
+			if slices.IsSorted(held[1:]) {
+				try(held, electorateOf(held...))
 			}
 		}
 	}
 }
 
-// With 3, 3, 1 and 1 agents, the first host and the two small ones are no quorum. With 3, 2, 1 and 1 they are, and both may lie.
-func TestAllOthersSpeakForALargeVoterUnlessLiarsCouldMakeItsQuorum(t *testing.T) {
-	for _, c := range []struct {
-		agents     []int
-		unrefereed int
-	}{{[]int{3, 3, 1, 1}, -1}, {[]int{3, 2, 1, 1}, 0}, {[]int{5}, 0}} {
-		if got := agreement.Unrefereed(electorateOf(c.agents...)); got != c.unrefereed {
-			t.Errorf("with %v agents nobody can speak for member %d, want %d", c.agents, got, c.unrefereed)
+func TestRefereesShareAThirdOfTheHostsWithEveryQuorum(t *testing.T) {
+	eachElectorate(func(agents []int, a tally.Agreement) {
+		n := len(agents)
+		for others := 0; others < 1<<n; others += 2 {
+			if !agreement.Referees(a, membersOf(others), nil, 0) {
+				continue
+			}
+			if !a.IsQuorum(membersOf(others | 1)) {
+				t.Fatalf("with %v agents, referees %b make no quorum with the asker", agents, others)
+			}
+			for quorum := range 1 << n {
+				if a.IsQuorum(membersOf(quorum)) && 3*membersOf(quorum&others).Count() < n {
+					t.Fatalf("with %v agents, all that referees %b share with quorum %b may lie", agents, others, quorum)
+				}
+			}
 		}
-	}
+	})
+}
+
+func TestOnlyTheNumberOfHostsSaysWhetherEveryQuorumHoldsItsOwnReferees(t *testing.T) {
+	eachElectorate(func(agents []int, a tally.Agreement) {
+		n, every := len(agents), true
+		for set := range 1 << n {
+			quorum := membersOf(set)
+			for member := range quorum.All() {
+				every = every && (!a.IsQuorum(quorum) || agreement.Referees(a, quorum, nil, member))
+			}
+		}
+		if said := agreement.EveryQuorumReferees(n); every != said || every != (n%3 != 1) {
+			t.Fatalf("with %v agents it is %v, and is said to be %v", agents, every, said)
+		}
+	})
+}
+
+func TestAllTheOthersCanSpeakForAVoterHoweverHeavy(t *testing.T) {
+	eachElectorate(func(agents []int, a tally.Agreement) {
+		if !agreement.Referees(a, a.Everyone(), nil, 0) {
+			t.Fatalf("with %v agents nobody can speak for the first", agents)
+		}
+	})
 }

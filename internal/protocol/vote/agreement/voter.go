@@ -44,16 +44,25 @@ type Voter struct {
 	member     int
 	// endorsed is the value that it endorsed in View. It need not be stored: after a restart it votes only in higher views.
 	endorsed *keys.Hash
+	// lapsed is set while only the deadline has ended view 0, and no closer's call. It has then signed nothing in any later view.
+	lapsed   bool
 	recovery *recovery
 }
 
 // Output is a voter's reply. If Sync is set, the caller must sync Durable before it sends the
-// signature, and must drop the signature if the voter has left the view meanwhile.
+// signature, and must drop the signature unless MaySend still allows it.
 type Output struct {
 	Refusal Refusal
 	// Sign is the digest to sign, unless the voter refuses.
 	Sign keys.Hash
 	Sync bool
+	// commits marks a commitment.
+	commits bool
+}
+
+// MaySend reports whether a signature that was allowed in a view may still leave. The deadline alone stops no commitment.
+func (v *Voter) MaySend(out Output, view uint64) bool {
+	return v.View == view || out.commits && v.lapsed
 }
 
 // Refusal says why a voter signs nothing.
@@ -86,11 +95,18 @@ func (v *Voter) Phase() Phase {
 	return Closing
 }
 
-// Leave ends the opener's view for good. The deadline calls for it.
-func (v *Voter) Leave() { v.enter(1, nil) }
+// Leave ends the time to endorse the opener's tally. The deadline calls for it. Until it
+// answers a closer, the voter may still commit to a lock, which the model knows as staying in view 0.
+func (v *Voter) Leave() {
+	if v.View == 0 {
+		v.enter(1, nil)
+		v.lapsed = v.recovery == nil
+	}
+}
 
 // enter moves up to a view. Callers have checked that the evidence allows it.
 func (v *Voter) enter(view uint64, evidence *tally.ViewChange) {
+	v.lapsed = v.lapsed && view == 0
 	if view > v.View {
 		v.View, v.endorsed = view, nil
 	}
@@ -150,7 +166,7 @@ func (v *Voter) Commit(lock *tally.Lock, evidence *tally.ViewChange) Output {
 		return Output{Refusal: Forbidden}
 	}
 	v.enter(lock.View, evidence)
-	if refusal := v.refusal(lock.View); refusal != Signs {
+	if refusal := v.refusal(lock.View); refusal != Signs && !v.lapsed {
 		return Output{Refusal: refusal}
 	}
 	if lock.View == 0 && v.Lock != nil {
@@ -159,7 +175,7 @@ func (v *Voter) Commit(lock *tally.Lock, evidence *tally.ViewChange) Output {
 	if !v.HasLock(lock) {
 		v.Lock = lock
 	}
-	return Output{Sign: v.electorate.CommitDigest(lock), Sync: true}
+	return Output{Sign: v.electorate.CommitDigest(lock), Sync: true, commits: true}
 }
 
 // HasLock reports whether the voter has a lock on the same value in the same view. It then keeps its own, so the other need not be verified.

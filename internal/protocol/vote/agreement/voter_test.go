@@ -65,10 +65,31 @@ func TestVoterEndorsesOneValueInAViewAndNeverGoesBack(t *testing.T) {
 	want(t, "its second tally", v.Endorse(agreement.Proposal{Value: second}, free), agreement.Forbidden, false)
 	v.Leave()
 	want(t, "a tally after the deadline", v.Endorse(agreement.Proposal{Value: first}, free), agreement.Overtaken, false)
-	want(t, "a lock after the deadline", v.Commit(&tally.Lock{Value: *first}, nil), agreement.Overtaken, false)
 	want(t, "a closer's failure", v.Endorse(agreement.Proposal{View: 1, Value: failure, ViewChange: quorumIn(1, 0)}, free), agreement.Signs, true)
+	want(t, "the opener's lock after that", v.Commit(&tally.Lock{Value: *first}, nil), agreement.Overtaken, false)
 	want(t, "another's lock in that view", v.Endorse(agreement.Proposal{View: 1, Value: first, Rank: 1, ViewChange: quorumIn(1, 1)}, free), agreement.Forbidden, false)
 	want(t, "a view with no quorum in the one before", v.AnswerPoll(3, quorumIn(1, 0), keys.Hash{}), agreement.Forbidden, false)
+}
+
+func TestVoterCommitsAfterTheDeadlineOnlyUntilItHasAnsweredACloser(t *testing.T) {
+	electorate, lock := fourVoters(t), &tally.Lock{Value: *first}
+	v := agreement.New(electorate, 0)
+	v.Leave()
+	want(t, "a lock after the deadline", v.Commit(lock, nil), agreement.Signs, true)
+	if v.AnswerPoll(1, nil, keys.Hash{}).Sign != electorate.ViewChangeDigest(1, keys.Hash{}, 1) {
+		t.Error("it does not report that lock")
+	}
+	for _, asked := range []keys.Hash{{}, {1}} {
+		v = agreement.New(electorate, 0)
+		v.Leave()
+		v.AnswerPoll(1, nil, asked)
+		v.Leave()
+		want(t, "a lock after it has reported none", v.Commit(lock, nil), agreement.Overtaken, false)
+	}
+	for _, v := range []agreement.Voter{agreement.Restart(electorate, 0, agreement.Durable{}, 7), agreement.Resume(electorate, 0, agreement.Durable{View: 1})} {
+		v.Leave()
+		want(t, "a lock after a restart", v.Commit(lock, nil), agreement.Overtaken, false)
+	}
 }
 
 func TestViewChangeReportsTheLockThatWasCommitted(t *testing.T) {
@@ -144,4 +165,15 @@ func TestResumedVoterEndorsesNothingInItsStoredViewAndNeedsNoRefereesInTheNext(t
 	want(t, "a failure", v.Endorse(agreement.Proposal{View: 1, Value: failure, ViewChange: quorumIn(1, 0)}, free), agreement.Forbidden, false)
 	want(t, "a lock", v.Endorse(agreement.Proposal{View: 1, Value: first, Rank: 1, ViewChange: quorumIn(1, 0)}, free), agreement.Forbidden, false)
 	want(t, "the next view", v.Endorse(agreement.Proposal{View: 2, Value: failure, ViewChange: quorumIn(2, 0)}, free), agreement.Signs, true)
+}
+
+func TestOnlyACommitmentMayLeaveAfterTheDeadlineAndOnlyBeforeACloserIsAnswered(t *testing.T) {
+	v := agreement.New(fourVoters(t), 0)
+	endorsement, commitment := v.Endorse(agreement.Proposal{Value: first}, free), v.Commit(&tally.Lock{Value: *first}, nil)
+	if v.Leave(); v.MaySend(endorsement, 0) || !v.MaySend(commitment, 0) {
+		t.Errorf("after the deadline the endorsement may leave: %v; the commitment: %v", v.MaySend(endorsement, 0), v.MaySend(commitment, 0))
+	}
+	if v.AnswerPoll(1, nil, keys.Hash{}); v.MaySend(commitment, 0) {
+		t.Error("the commitment may leave after a view change")
+	}
 }

@@ -40,7 +40,7 @@ type Budget struct {
 	// draining is set once rounds have missed beside the debt's closers.
 	draining bool
 	// recoveredAt is when the mesh should have got over the last stall.
-	limitedUntil, recoveredAt, tightUntil time.Duration
+	limitedUntil, recoveredAt time.Duration
 	// The last review that found too little room was at shortAt, and holds for shortSlots. slowestShort is the longest period that any has gone by.
 	shortAt, slowestShort time.Duration
 	shortSlots            int
@@ -53,7 +53,7 @@ type Budget struct {
 	timer  core.Timer
 }
 
-// New returns the budget of a host that has time for everything. It uses env's loop, and sets its ShortUntil.
+// New returns the budget of a host that has time for everything. It uses env's loop, and sets its Load.
 func New(env *core.Env) *Budget {
 	return &Budget{env: env, capacity: ample, precedence: map[manifest.AuthorityID]precedence{}}
 }
@@ -115,12 +115,5 @@ func (b *Budget) Voting() bool {
 		}
 		untilNext := last.authority.Period - last.age()
 		return !last.ripe() || untilNext.Abs() < last.authority.Deadline/3
-	})
-}
-
-// Tight reports whether rounds are slow on busy processors, and still keep coming. Any other work may then make them miss.
-func (b *Budget) Tight() bool {
-	return b.env.Now() < b.tightUntil && slices.ContainsFunc(b.demand, func(last *Round) bool {
-		return last != nil && last.age() < last.authority.Deadline*5/4
 	})
 }

@@ -15,7 +15,7 @@ const (
 	nudge = 1.08
 	// Rounds can be slow whatever their number. So after retryAfter reviews with no miss, a load that was once easy gets one more try.
 	// After each probeAfter, any other gets a nudge.
-	retryAfter, probeAfter = 4, 16
+	retryAfter, probeAfter = 2, 16
 	// A lost period leaves keptShare of what has lately been saved, which counts for fading times as much at each review.
 	keptShare, fading = 2.0 / 3, 0.9
 	// An authority gets at least leastShare of its slots. ample is more capacity than any debt needs.
@@ -57,7 +57,7 @@ func (b *Budget) collapse(s sample, besideClosers bool) {
 	switch {
 	case besideClosers:
 		b.draining = true
-	case b.excused == nil && b.wasEasy() && !b.limited(): // The start of an attack costs more than what follows.
+	case !b.excusedMissed() && b.wasEasy() && !b.limited(): // The start of an attack costs more than what follows.
 		b.excused = s.rounds
 		return
 	default: // Their progress understates the capacity if they had to wait for the last period's work.
@@ -66,6 +66,9 @@ func (b *Budget) collapse(s sample, besideClosers bool) {
 	}
 	b.owed, b.excused = append(append(b.owed, b.excused...), s.rounds...), nil
 }
+
+// excusedMissed goes by hindsight. A review comes before the deadline, so the rounds that it gave up on may have been in time after all.
+func (b *Budget) excusedMissed() bool { return b.excused != nil && b.sample(b.excused, 1).mostMissed() }
 
 // adjust fits a capacity that has been cut.
 func (b *Budget) adjust(s sample) {

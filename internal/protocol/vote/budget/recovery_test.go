@@ -3,6 +3,10 @@ package budget_test
 import (
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Messages fill what time the rounds leave. A quarter of the authorities are cut off, and the others' rounds only just fit.
@@ -32,6 +36,7 @@ func TestOneLostPeriodOfAnEasyLoadCostsNoOtherSlot(t *testing.T) {
 
 // Its rounds take nine tenths of their deadline, and half as many would take eight.
 func TestMeshWhoseRoundsAreAlwaysSlowUsesAllSlotsAgainAfterAStall(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(40), func(t *testing.T, m *machine) {
 		m.speed, m.otherUse, m.delay = 10, 1, 1400*time.Millisecond
 		m.run(5)
@@ -44,6 +49,7 @@ func TestMeshWhoseRoundsAreAlwaysSlowUsesAllSlotsAgainAfterAStall(t *testing.T) 
 }
 
 func TestLoadThatWasEasyIsTriedAgainThoughItsRoundsStaySlow(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(40), func(t *testing.T, m *machine) {
 		m.speed, m.otherUse = 10, 1
 		m.run(5)
@@ -71,8 +77,21 @@ func shortSpell(t *testing.T, quick int) {
 		m.run(60)
 		for id, a := range m.authorities[:quick] {
 			if a.env.ShortOfCPU() {
-				t.Fatalf("opener %d is short of time for another %v", id, a.env.ShortUntil-m.now)
+				t.Fatalf("opener %d is short of time for another %v", id, a.env.LoadUntil[core.Short]-m.now)
 			}
 		}
+	})
+}
+
+// The first of them ends after its review, and just in time.
+func TestPeriodThatOnlySeemedLostLeavesAnEasyLoadItsOneExcuse(t *testing.T) {
+	seeds(t, alike(fits/3), func(t *testing.T, m *machine) {
+		m.otherUse = 1
+		m.run(5)
+		for _, m.delay = range []time.Duration{1420 * time.Millisecond, period, 0} {
+			m.run(1)
+		}
+		m.run(10)
+		wantNoneLeftOut(t, m.authorities)
 	})
 }

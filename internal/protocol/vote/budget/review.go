@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 const (
@@ -12,8 +14,6 @@ const (
 	reviewAt, judgedAt = 0.97, 0.87
 	// A busy host whose rounds take over strainedTime of their deadline has no room for floods.
 	strainedTime = 0.5
-	// While hubs are full of floods, a host at the mesh's edge may be busy for only tightUse of the time.
-	tightUse = 0.25
 	// A host stays short of time for calmTurns of an authority after it last had to leave slots out.
 	calmTurns = 3
 )
@@ -91,11 +91,8 @@ func (b *Budget) weigh(judged []*Round, use float64) {
 	}
 	s := b.sample(judged, use)
 	b.estimate(s)
-	if use > tightUse && s.needs > strainedTime {
-		b.tightUntil = b.env.Now() + calmTurns*s.typical.authority.Deadline
-		if use > idleUse && b.env.Overload() > 0 {
-			b.env.StrainedUntil = b.tightUntil
-		}
+	if use > idleUse && s.needs > strainedTime && b.env.Overload() > 0 {
+		b.env.LoadUntil[core.Strained] = b.env.Now() + calmTurns*s.typical.authority.Deadline
 	}
 }
 
@@ -105,18 +102,18 @@ func (b *Budget) noteShortage(judged []*Round) {
 	if b.room() >= 1 {
 		for _, r := range judged {
 			if r.authority.Period < b.slowestShort {
-				b.env.ShortUntil = min(b.env.ShortUntil, b.calmAt(r))
+				b.env.LoadUntil[core.Short] = min(b.env.LoadUntil[core.Short], b.calmAt(r))
 			}
 		}
 		return
 	}
 	b.shortAt, b.shortSlots = b.env.Now(), int(calmTurns/min(b.capacity, 1))
 	for _, r := range slices.Concat(judged, b.owed) {
-		b.env.ShortUntil = max(b.env.ShortUntil, b.calmAt(r))
+		b.env.LoadUntil[core.Short] = max(b.env.LoadUntil[core.Short], b.calmAt(r))
 		b.slowestShort = max(b.slowestShort, r.authority.Period)
 	}
 	if b.capacity < 1 {
-		b.limitedUntil = b.env.ShortUntil
+		b.limitedUntil = b.env.LoadUntil[core.Short]
 	}
 }
 

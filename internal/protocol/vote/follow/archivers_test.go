@@ -88,6 +88,7 @@ func TestFollowerGetsPrunedTalliesFromTheArchivers(t *testing.T) {
 }
 
 func TestFollowerWaitsForArchiversThatAreCutOff(t *testing.T) {
+	tooltest.Slow(t)
 	r := newArchivedRoamer(t)
 	r.want("b")
 	r.awaitPruning(r.save(0, "pruned"))

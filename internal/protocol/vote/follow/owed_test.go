@@ -81,6 +81,7 @@ func TestAgentThatWasAProposerBetweenTwoPollsGetsThoseRounds(t *testing.T) {
 }
 
 func TestAgentThatHasLeftIsToldOfAGapOnlyIfItHasOne(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.interest.IsAgent, r.interest.Agent = true, 4
 	r.setVoters(0, 1, 2, 3, 4)
@@ -162,6 +163,7 @@ func TestPollerGetsAPrunedRoundBesideAStreamThatWaitsForAnArchiver(t *testing.T)
 }
 
 func TestStreamOnAnArchiverGetsWhatThatRefills(t *testing.T) {
+	tooltest.Slow(t)
 	r := newArchivedRoamer(t)
 	r.want("f")
 	r.awaitPruning(r.save(0, "pruned"))
@@ -223,6 +225,7 @@ func (r *roamer) ignore(host, other string) {
 
 // The cursor is older than the first round, so a day of slots lies before those that met silence.
 func TestRecallGoesBackToWhereTheArchiversWereSilent(t *testing.T) {
+	tooltest.Slow(t)
 	for _, silence := range []time.Duration{11 * time.Second, 13500 * time.Millisecond, 18 * time.Second} {
 		r := newArchivedRoamer(t)
 		r.want("b")

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/tree"
 )
 
@@ -40,6 +41,13 @@ type Call struct {
 	cutoff time.Duration
 	// listedAt is the age at the first list, or 0.
 	listedAt time.Duration
+	// ordered holds the voters that have been told to flood their replies, and afar those that may do so beyond the region. narrowed says that the region has been tried, and widened that a list has left it.
+	ordered, afar     wire.Bits
+	narrowed, widened bool
+	// spared holds the voters behind slow links, if the call is not sent to them.
+	spared wire.Bits
+	// mends counts the trees that have lost links under it.
+	mends int
 
 	arrivals
 }
@@ -74,8 +82,13 @@ func (s *Series) Call(request Request) *Call {
 		}
 	}
 	c.chooseWays()
+	c.chooseReach()
+	c.spareSlowLinks()
+	c.askNearest()
 	if len(request.Voters) > 0 {
 		c.awaitReplies()
+	} else if !c.message.Wide && !scope.Of(atlas.Manifest).Spread(s.electorate.authority) {
+		env.After(s.tellFarAfter(), c.tellFar)
 	}
 	c.cast(c.course())
 	return c
@@ -89,7 +102,7 @@ func (c *Call) chooseWays() {
 		m.Flood = slices.Clone(missed)
 	}
 	if last != nil {
-		if last.stopped {
+		if last.stopped && !last.takesRoll() {
 			m.Ends = last.message.Number
 		}
 		s.flooding = s.flooding || last.neededFloods() && !last.keepsUp(last.quorum()-len(last.routedAt))
@@ -99,28 +112,58 @@ func (c *Call) chooseWays() {
 			}
 		}
 	}
-	if len(c.voters) > 0 && (last == nil || s.tree != nil && s.tree.Manifest != c.g.env.Manifest()) {
+	if len(c.voters) > 0 && (last == nil || s.tree != nil && s.tree.Manifest != c.g.env.Manifest() || !s.flooding && c.g.trees.Broken(s.tree)) {
 		s.chooseTree(c.voters, m.Audience)
 	}
 	// While floods carry a series, its first call's replies are enough to try the tree with.
 	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding) {
 		c.tree = s.tree
 	}
+	if len(c.voters) == 0 {
+		m.Flood = nil
+	}
 	if s.flooding || (s.braced || s.suspect) && len(c.voters) > 0 {
 		m.FloodAll, m.Flood, s.suspect = true, nil, false
 	}
 }
 
+// spareSlowLinks keeps a later step from the voters behind slow links, if the last had a quorum without them. They still vote, and are told the outcome.
+// A host may vote in so many authorities that all their calls would fill its link. A list goes to them all the same.
+func (c *Call) spareSlowLinks() {
+	last := c.series.last
+	if last == nil || len(c.voters) == 0 {
+		return
+	}
+	behind := scope.Of(c.g.env.Manifest()).BehindSlow(c.g.env.Self, c.voters)
+	others := slices.Clone(last.heard)
+	for v := range behind.All() {
+		others.Remove(v)
+	}
+	if c.isQuorum(others) {
+		c.spared = behind
+		for v := range behind.All() {
+			c.message.Flood.Remove(v)
+		}
+	}
+}
+
 // course keeps a call to its tree while all is well, since each host that carries it pays a frame and a signature check.
-// If the tree has missed somebody, or no list would follow a loss, the call also takes the other links with the messages.
+// If the tree has missed somebody, or no list would follow a loss, the call also takes the other links, with their next frames.
 func (c *Call) course() (course block.Course) {
 	e, m := c.series.electorate, &c.message
-	if c.tree != nil {
+	if course.Fast = len(c.spared) > 0; c.tree != nil {
 		course.Tree = c.tree.Code
 	}
 	switch {
-	case c.tree == nil || m.FloodAll || !c.tree.Holds(m.Audience):
-	case len(c.voters) == 0 || len(m.Flood) > 0:
+	// Messages wait long at each hop, and a voter may have no other way to the outcome. A closer's cannot wait at all: the motion may be opened again at once.
+	case len(c.voters) == 0 && c.series.tree != nil && (c.tree == nil || len(e.missed) > 0):
+		course.Beside = block.Soon
+	case c.tree == nil || m.FloodAll || !c.tree.Holds(m.Audience) || m.Wide && len(m.Flood) > 0: // Wide replies follow their call, so it must be ahead.
+	case c.request.Slow && c.series.beganLate:
+	case c.request.Slow && e.usual[0] > e.roundTrip+c.series.longestTimeout(): // Voters think so long that a list would come too late for those who never heard.
+	case len(m.Flood) > 0:
+		course.Beside = block.Soon
+	case len(c.voters) == 0:
 		course.Beside = block.Slowly
 	default:
 		course.Beside = block.Never
@@ -128,9 +171,12 @@ func (c *Call) course() (course block.Course) {
 	if course.Beside != block.AtOnce && len(c.voters) > 0 {
 		course.Depth, course.Hold = c.tree.Depth, e.quickest*holdPercent/100
 	}
+	// A host with a newer manifest cannot read the tree, and goes by the ring.
+	bound := c.g.courseFrom(scope.Reach{Authority: m.Authority}, m.Audience)
 	if course.Beside != block.Never {
-		course.Scope = c.g.Scope(m.Audience, e.stranded || c.series.last != nil && c.series.last.stranded)
+		bound = c.bound(e.stranded || c.series.last != nil && c.series.last.stranded)
 	}
+	course.Bound, course.Reach, course.Scope, course.LastResort = bound.Bound, bound.Reach, bound.Scope, bound.LastResort
 	return course
 }
 
@@ -141,8 +187,11 @@ func (c *Call) awaitReplies() {
 		c.sent[voter] = nil
 	}
 	c.stranded, c.raced = s.last != nil && s.last.stranded, c.message.FloodAll
-	s.last, s.calls, g.calls[tag] = c, s.calls+1, c
+	s.last, s.calls, g.calls[tag], s.electorate.newest = c, s.calls+1, c, s
 	c.setTimeout()
+	if c.step == 0 && !scope.Of(g.env.Manifest()).Spread(c.message.Authority) {
+		g.env.After(max(0, s.left()*7/8), c.reviewReach)
+	}
 	g.env.After(max(0, s.left()), func() {
 		c.Stop()
 		c.review()
@@ -154,11 +203,27 @@ func (c *Call) awaitReplies() {
 func (c *Call) cast(course block.Course) {
 	s, m := c.series, &c.message
 	m.Age, m.Lasts = c.age(), s.left()
-	sent := c.g.env.Net.Cast(course, core.PortGather, core.ClassRound, m.Encode())
+	c.noteOrders()
+	sent := c.g.env.Net.Cast(course, core.PortGather, core.ClassRound, c.abridged().Encode())
 	// A closer with a backlog can use up its allowance of floods. A list repeats any other call, but nothing would repeat an outcome.
 	if !sent && len(c.request.Voters) == 0 && s.left() > 0 {
-		c.g.env.After(max(s.longestTimeout()/2, timeoutMargin), func() { c.cast(block.Course{Scope: course.Scope}) })
+		c.g.env.After(max(s.longestTimeout()/2, timeoutMargin), func() { c.cast(c.bound(course.LastResort)) })
 	}
+}
+
+// abridged returns the message without its audience, if that is all the authority's members that can be called.
+func (c *Call) abridged() *CallMessage {
+	m, atlas := c.message, c.g.atlases.Current()
+	members := scope.Of(atlas.Manifest).Members(m.Authority)
+	for v := range members.All() {
+		if !m.Audience.Has(v) && v != int(c.g.env.Self) && !atlas.Removed(v) {
+			return &m
+		}
+	}
+	if members.Holds(m.Audience) && m.Attempt == 0 && len(members) > 0 {
+		m.Audience, m.Term = nil, atlas.Manifest.Authorities[m.Authority].Term
+	}
+	return &m
 }
 
 // Stop ends the lists. Late replies are still passed on.
@@ -168,7 +233,20 @@ func (c *Call) Stop() {
 	}
 	c.stopped, c.lasted = true, c.age()
 	c.timer.Stop()
-	c.g.env.After(min(c.lasted, c.series.longestTimeout())+reviewMargin, c.review)
+	c.g.env.After(min(max(c.lasted, 2*c.slowestTrip()-c.lasted), c.series.longestTimeout())+reviewMargin, c.review)
+}
+
+// slowestTrip returns the longest that the tree's links need for a voter that is still missing, by their declared figures.
+func (c *Call) slowestTrip() (trip time.Duration) {
+	if c.tree == nil || len(c.tree.Manifest.Lines) == 0 {
+		return 0
+	}
+	for _, voter := range c.voters {
+		if !c.heard.Has(int(voter)) && !c.spared.Has(int(voter)) {
+			trip = max(trip, c.tree.RoundTrip(voter))
+		}
+	}
+	return trip
 }
 
 func (c *Call) age() time.Duration { return c.g.env.Now() - c.began }
@@ -208,7 +286,7 @@ func (g *Gatherer) take(batch *core.Statement, came core.Path, e *Entry) {
 	if !asked {
 		return
 	}
-	c.noteArrival(origin, came, e.Held)
+	c.noteArrival(origin, came, e)
 	content, _ := e.split()
 	if id := keys.Sum(content); len(sent) < maxRepliesEach && !slices.Contains(sent, id) {
 		c.sent[origin] = append(sent, id)

@@ -8,12 +8,13 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 const (
-	// A reply waits for the gap after the last bundle, and for one part in lingerShare of it in any case.
-	lingerShare = 4
+	// A voter that has flooded nothing for pauseGaps waits for no beat, but for one part in lingerShare of a gap.
+	pauseGaps, lingerShare = 2, 4
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = block.MaxBundleLeaves
 
@@ -45,9 +46,16 @@ func (in *Incoming) flood() {
 	g.floodSoon()
 }
 
+// floodSoon keeps a run of bundles to the beat of the nearest junction, where their gap is long. A reply then does not wait a second time, for its docket.
 func (g *Gatherer) floodSoon() {
-	o, gap := &g.outbox, core.BundleGap(g.env.Manifest())
-	o.alarm.By(max(g.env.Now()+gap/lingerShare, o.lastAt+gap))
+	o, m, now := &g.outbox, g.env.Manifest(), g.env.Now()
+	gap := core.BundleGap(m)
+	at := max(now+gap/lingerShare, o.lastAt+gap)
+	if core.FloodsAreLarge(m) && now < o.lastAt+pauseGaps*gap {
+		earliest := max(now, o.lastAt+gap/2)
+		at = earliest + g.flooder.UntilBeat(g.env.Wall().Add(earliest-now))
+	}
+	o.alarm.By(at)
 }
 
 // floodWaiting floods, as one bundle, the waiting replies that are still of use and that an allowance covers.
@@ -55,6 +63,7 @@ func (g *Gatherer) floodWaiting() {
 	env, o, now := g.env, &g.outbox, g.env.Now()
 	var entries Entries
 	var leaves, tooLarge []byte
+	var course block.Course
 	size := 0
 	// Callers take turns at the spare allowance. Small replies go first, and then all voters choose alike, so that some calls get a quorum.
 	slices.SortFunc(o.waiting, func(a, b *Incoming) int {
@@ -71,7 +80,7 @@ func (g *Gatherer) floodWaiting() {
 			return false
 		}
 		if cost > block.MaxBundlePayload { // It is rare, and would make the proof against a forger large.
-			tooLarge = in.alone(in.reply, nil)
+			tooLarge, course = in.alone(in.reply, nil), g.Course(in.latest.Authority, route.SetOf([]core.HostID{in.Caller}), in.widened)
 		}
 		entries, leaves, size = append(entries, entry), append(leaves, leaf...), size+cost
 		in.floods, in.floodedAt = in.floods+1, now
@@ -82,7 +91,7 @@ func (g *Gatherer) floodWaiting() {
 		if tooLarge == nil {
 			g.flooder.Flood(leaves, entries.Encode())
 		} else {
-			env.Net.Flood(nil, core.PortGather, core.ClassRound, tooLarge)
+			env.Net.Cast(course, core.PortGather, core.ClassRound, tooLarge)
 		}
 		g.stats.ReplyFloods++
 		g.stats.FloodedReplies += uint64(len(entries))

@@ -1,6 +1,7 @@
 package gather_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // detour is a mesh in which a, b and c open, and voter v's short way to a crosses x. Host spur is a dead end.
@@ -28,10 +30,10 @@ type detour struct {
 func newDetour(t *testing.T) *detour {
 	d := &detour{Mesh: newMesh(sim.Layout("a-b b-c a-x x-v v-p p-q q-r r-a p-spur"), 1), t: t}
 	d.Conduct[d.Host("p").ID] = func(_ core.HostID, p *core.Packet) time.Duration {
-		for r := wire.NewReader(p.Payload); p.Port == core.PortBundles && p.Origin == d.Host("v").ID && r.Left() > 0; {
-			var signed block.Bundle
+		var it block.Item
+		for r := block.ReadParcel(p.Payload); p.Port == core.PortBundles && p.Origin == d.Host("v").ID && it.Read(r); {
+			signed, _ := block.DecodeBundle(it.Bodies[0])
 			var b gather.Entries
-			signed.Read(r)
 			if err := b.Decode(signed.Payload); err != nil {
 				t.Fatal(err)
 			}
@@ -405,5 +407,45 @@ func TestTreeThatTurnsInALateStepCostsOneShortTimeout(t *testing.T) {
 	first, second := d.call(s, gather.Request{}), d.call(s, gather.Request{})
 	if lists := d.Host("a").Node.Gather.Stats().Retries; lists > 1 || first > period/15 || second > period/25 {
 		t.Errorf("the steps took %v and %v, with %d lists", first, second, lists)
+	}
+}
+
+func TestVotersOfALargeElectorateFloodOnOneBeatWhateverTheirOwnPace(t *testing.T) {
+	tooltest.Slow(t)
+	edges := "a-b b-c a-v v-w w-a"
+	for i := range 400 {
+		edges += fmt.Sprintf(" h%d-h%d", i/20, 20+i)
+	}
+	for i := range 20 {
+		edges += fmt.Sprintf(" c-h%d", i)
+	}
+	d := &detour{Mesh: newMesh(sim.Layout(edges), 1), t: t}
+	gap, phases := core.BundleGap(d.Chain.Latest()), map[time.Duration]bool{}
+	d.Run(10 * period)
+	for i, name := range []string{"v", "w"} {
+		voter, sent := d.Host(name).Node, uint64(0)
+		voter.Gather.Handle(func(in *gather.Incoming) { in.Reply([]byte{1}) })
+		for number := range uint64(300) {
+			if number%20 == 0 {
+				var audience wire.Bits
+				audience.Add(int(voter.Env.Self))
+				order := gather.CallMessage{Number: number + 1, Lasts: period, FloodAll: true, Audience: audience}
+				d.Host(name).Do(func(n *node.Node) {
+					n.Env.Ports[core.PortGather](core.Packet{Origin: d.Host("a").ID, Path: d.IDs("a", name), Flooded: true, Payload: order.Encode()})
+				})
+			}
+			d.Run(time.Millisecond)
+			if floods := voter.Gather.Stats().ReplyFloods; floods > sent {
+				if sent = floods; sent > 1 {
+					phases[d.Now()%gap] = true
+				}
+			}
+		}
+		if d.Run(period + time.Duration(7+i)*time.Millisecond); sent < 3 {
+			t.Fatalf("%s flooded %d bundles", name, sent)
+		}
+	}
+	if len(phases) != 1 {
+		t.Errorf("bundles left at %v of their gap of %v", phases, gap)
 	}
 }

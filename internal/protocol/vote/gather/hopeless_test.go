@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // besieged has had three rounds in which all of the opener's neighbours passed its calls, and no reply.
@@ -21,6 +22,7 @@ func besieged(t *testing.T) (p *poll, around []core.HostID) {
 }
 
 func TestOpenerThatNoFloodReachesHasOnlyAFewVotersTry(t *testing.T) {
+	tooltest.Slow(t)
 	p, _ := besieged(t)
 	before := p.stats().FloodedReplies
 	p.run()
@@ -30,6 +32,7 @@ func TestOpenerThatNoFloodReachesHasOnlyAFewVotersTry(t *testing.T) {
 }
 
 func TestOpenerThatNoFloodReachedSavesTheFirstRoundInWhichOneDoes(t *testing.T) {
+	tooltest.Slow(t)
 	p, around := besieged(t)
 	p.corrupt(around, func(_ core.HostID, packet *core.Packet) time.Duration {
 		if isReply(packet) && packet.Port != core.PortBundles {

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 )
 
 // MaxPayload is the most that a call or a reply carries. The rest of a packet
@@ -38,11 +39,15 @@ type CallMessage struct {
 	// Age is how long ago the call was made, and Lasts how much longer replies are of use.
 	Age, Lasts time.Duration
 	// Attempt is 0 in the call, and counts its lists.
-	Attempt  int
+	Attempt int
+	// An empty Audience stands for the hosts that vote or open for the authority in Term.
 	Audience wire.Bits
+	Term     uint64
 	// The voters in Flood, or all if FloodAll is set, flood their replies once they have them.
 	FloodAll bool
 	Flood    wire.Bits
+	// Wide says that the call has left the authority's region. The replies of those in Flood then may, or of all if that is empty.
+	Wide bool
 	// In a list, so do those whose replies were ready within ReadyBy of their hearing the call.
 	ReadyBy time.Duration
 	// Attacked says that relays have lately spoilt a tree of the authority's.
@@ -61,9 +66,11 @@ func (c *CallMessage) Encode() []byte {
 	putSpan(&w, c.Age)
 	putSpan(&w, c.Lasts)
 	w.Count(c.Attempt)
-	w.Bytes(c.Audience)
+	w.Set(c.Audience)
+	w.Uint(c.Term)
 	w.Bool(c.FloodAll)
-	w.Bytes(c.Flood)
+	w.Set(c.Flood)
+	w.Bool(c.Wide)
 	putSpan(&w, c.ReadyBy)
 	w.Bool(c.Attacked)
 	w.Text(string(c.Expect.Purpose))
@@ -77,12 +84,49 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	r := readerOf(data, KindCall)
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
-		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
-		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), ReadyBy: readSpan(r), Attacked: r.Bool(),
+		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Set(manifest.MaxHosts), Term: r.Uint(),
+		FloodAll: r.Bool(), Flood: r.Set(manifest.MaxHosts), Wide: r.Bool(), ReadyBy: readSpan(r), Attacked: r.Bool(),
 		Expect:  Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
 	}
 	return c, r.Finish()
+}
+
+// Addressees returns the call's audience. If that is a term other than the manifest's, they are all its hosts, since any may have been a member.
+func (c *CallMessage) Addressees(m *manifest.Manifest) (hosts wire.Bits) {
+	switch {
+	case len(c.Audience) > 0 || c.Term == 0 || int(c.Authority) >= len(m.Authorities):
+		return c.Audience
+	case c.Term == m.Authorities[c.Authority].Term:
+		return scope.Of(m).Members(c.Authority)
+	}
+	for host := range m.Hosts {
+		hosts.Add(host)
+	}
+	return hosts
+}
+
+func (c *CallMessage) ordersAll() bool { return c.FloodAll || c.Attempt > 0 }
+
+// widens reports whether a voter's flooded reply may leave the region.
+func (c *CallMessage) widens(voter manifest.HostID) bool {
+	return c.Wide && c.ordered().Has(int(voter))
+}
+
+// floodsOrdered counts the voters that are to flood their replies.
+func (c *CallMessage) floodsOrdered() int {
+	if c.ordersAll() {
+		return c.Audience.Count()
+	}
+	return c.Flood.Count()
+}
+
+// ordered returns the voters whose flooded replies may go where the message goes.
+func (c *CallMessage) ordered() wire.Bits {
+	if len(c.Flood) == 0 && c.ordersAll() {
+		return c.Audience
+	}
+	return c.Flood
 }
 
 // Tag names a call among all that its caller makes, in any incarnation.
@@ -120,6 +164,8 @@ type Entry struct {
 	// Held is how long after the call this copy was ready to leave.
 	Held time.Duration
 	Form Form
+	// Wide says that the call had gone wide by then.
+	Wide bool
 	Data []byte
 }
 
@@ -177,14 +223,19 @@ func (e *Entry) put(w *wire.Writer) {
 	wire.PutID(w, e.Caller)
 	w.Raw(e.Tag[:])
 	putSpan(w, e.Held)
-	w.Byte(byte(e.Form))
+	if e.Wide {
+		w.Byte(byte(e.Form + numForms))
+	} else {
+		w.Byte(byte(e.Form))
+	}
 	w.Bytes(e.Data)
 }
 
 func readEntry(r *wire.Reader) Entry {
 	e := Entry{Caller: wire.ID[core.HostID](r)}
 	r.Fill(e.Tag[:])
-	e.Held, e.Form, e.Data = readSpan(r), Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
+	e.Held, e.Form, e.Data = readSpan(r), Form(r.Below(int(2*numForms))), r.Bytes(MaxPayload)
+	e.Form, e.Wide = e.Form%numForms, e.Form >= numForms
 	return e
 }
 

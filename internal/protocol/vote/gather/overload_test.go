@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // floodsInAdvance counts, from now on, a host's calls that order floods before any reply is missing.
@@ -26,7 +27,7 @@ func floodsInAdvance(env *core.Env) *int {
 
 // strain makes a host one whose rounds have been slow on full processors.
 func strain(h *sim.Host, overload time.Duration) {
-	h.Overload, h.Saturated, h.Node.Env.StrainedUntil = overload, true, time.Hour
+	h.Overload, h.Saturated, h.Node.Env.LoadUntil[core.Strained] = overload, true, time.Hour
 }
 
 // A slow host is full for as long as each period's rounds last.
@@ -171,6 +172,7 @@ func TestOverloadPutsOffNoListOnceAWaitForBallotsHasUsedUpTheTime(t *testing.T) 
 
 // Timers ring late on a host that has bursts of work and idle time between them.
 func TestHeldRepliesCostARoundOneTimeoutThoughItsCallersTimersRingLate(t *testing.T) {
+	tooltest.Slow(t)
 	for _, hold := range []time.Duration{350 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond, 800 * time.Millisecond} {
 		p := newPoll(t, "grid118.csv", sized(6, 60, 4)...)
 		for _, edge := range p.Graph.Edges() {

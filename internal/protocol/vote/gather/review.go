@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/tree"
 )
 
 const (
@@ -40,8 +41,12 @@ type electorate struct {
 	firstTrip time.Duration
 	// Until attackedUntil, late replies are put down to the relays that have just spoilt a tree.
 	attackedUntil time.Duration
-	futility      futility
-	loan          loan
+	// Until unsettledUntil they are put down to lost links. tree is the last that was chosen.
+	unsettledUntil time.Duration
+	tree           *tree.Tree
+	futility       futility
+	loan           loan
+	whereabouts
 	// missed holds the voters that the last tree did not bring. stranded says that some may have no way but through a removed host.
 	missed   wire.Bits
 	stranded bool
@@ -68,11 +73,13 @@ type arrivals struct {
 	raced, slowed bool
 }
 
-func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration) {
+func (c *Call) noteArrival(voter core.HostID, came core.Path, e *Entry) {
+	held := e.Held
 	v, age := int(voter), c.age()
 	trip, stranded := max(0, age-held), c.g.crossesRemoved(came)
-	byRoute := came != nil && !stranded && (c.tree == nil || c.tree.Brought(came))
+	byRoute := came != nil && !stranded && (c.tree == nil || c.mends > 0 || c.tree.Brought(came))
 	c.stranded = c.stranded || stranded
+	c.notePlace(v, byRoute, e.Wide)
 	if !c.heard.Has(v) {
 		c.heard.Add(v)
 		c.trips, c.lastNews, c.thought = append(c.trips, trip), age, max(c.thought, held)
@@ -115,7 +122,7 @@ func (c *Call) turnedSlow() bool {
 	s := c.series
 	quickest := s.electorate.firstTrip
 	untried := c.step == 0 && c.tree != nil && !c.raced
-	return untried && quickest > 0 && c.slowest > max(s.longestTimeout(), 2*quickest) && !s.expectsLateness()
+	return untried && quickest > 0 && c.slowest > max(s.longestTimeout(), 2*quickest) && !s.expectsLateness() && !s.amidFloods()
 }
 
 // follow rises at once and falls slowly: a timeout that is too short adds to
@@ -146,6 +153,9 @@ func (c *Call) neededFloods() bool {
 // isMarginal reports whether a tree still loses replies to an attack, and is so slow that its round could not afford a timeout.
 func (c *Call) isMarginal() bool {
 	lossy := c.message.Attacked && c.heard.Count() > c.routed.Count()
+	if c.g.env.Overload() > 0 && c.routed.Count() >= c.quorum()*sparePercent/100 {
+		return false // The floods themselves may be what slows it, and would then never end.
+	}
 	return lossy && c.tripOfTree > c.series.longestTimeout()*3/4 && !c.g.env.ShortOfCPU()
 }
 
@@ -154,7 +164,8 @@ func (c *Call) isQuorum(voters wire.Bits) bool {
 	return manifest.Supermajority(voters.Count()+1, len(c.voters)+1)
 }
 
-func (c *Call) quorum() int { return 2*len(c.voters)/3 + 1 }
+// quorum is how many replies make one with the caller's own.
+func (c *Call) quorum() int { return max(2*(len(c.voters)+1)/3, 1) }
 
 // keepsUp reports whether the tree has lately brought as many replies as it still owes. It is then slow, and not broken.
 func (c *Call) keepsUp(owed int) bool {
@@ -174,8 +185,8 @@ func (c *Call) review() {
 	c.reviewed = true
 	e := c.series.electorate
 	c.g.env.Log.Debug("replies are reviewed", "authority", e.authority, "step", c.step, "tree", c.tree != nil, "flooded", c.message.FloodAll,
-		"lists", c.message.Attempt, "after", c.lasted, "routed", c.routed.Count(), "heard", c.heard.Count(), "overload", c.g.env.Overload())
-	if c.tree == nil {
+		"wide", c.afar.Count(), "lists", c.message.Attempt, "after", c.lasted, "routed", c.routed.Count(), "heard", c.heard.Count(), "overload", c.g.env.Overload())
+	if c.tree == nil || c.g.trees.Excuses(c.tree) {
 		return
 	}
 	if c.step == 0 {
@@ -184,16 +195,19 @@ func (c *Call) review() {
 	// A call that was stopped early has not waited for voters that think.
 	silenceCounts := !c.request.Slow || 2*c.thought < c.lasted
 	fates := make([]route.Fate, len(c.tree.Parent))
-	var missed wire.Bits
+	var missed, resent wire.Bits
 	for _, voter := range c.voters {
 		v := int(voter)
 		switch {
 		case c.routed.Has(v):
 			fates[v] = route.Arrived
+		case c.spared.Has(v): // The call never took its route.
 		case c.heard.Has(v):
 			fates[v] = route.Lost
 		case c.g.env.Outages.CutOff(voter): // No relay is to blame, and no flood would help.
 			continue
+		case silenceCounts && c.isQuorum(c.routed) && c.age() < c.resentBy(voter):
+			resent.Add(v)
 		case silenceCounts:
 			fates[v] = route.Silent
 		}
@@ -214,6 +228,7 @@ func (c *Call) review() {
 		e.attackedUntil = c.g.env.Now() + attackMemory
 	}
 	c.reviewLoan()
-	e.stranded = c.stranded || silenceCounts && c.heard.Count() < len(c.voters)
+	c.reviewResent(resent)
+	e.stranded = c.stranded || silenceCounts && c.heard.Count()+c.spared.Count() < len(c.voters)
 	c.g.trees.Weigh(c.tree, func(v int) route.Fate { return fates[v] })
 }

@@ -19,7 +19,7 @@ type Template struct {
 // shorten returns a reply of this host's as an entry. With batch it returns a ballot's leaf, in place of its signature.
 func (in *Incoming) shorten(payload []byte, batch bool) (entry Entry, leaf []byte) {
 	env, expect := in.g.env, in.latest.Expect
-	entry = Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Data: payload}
+	entry = Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Wide: in.widened, Data: payload}
 	s, err := core.DecodeStatement(payload, expect.Purpose)
 	rest, fits := bytes.CutPrefix(s.Body, expect.Prefix)
 	switch {

@@ -168,6 +168,7 @@ func TestVotersThatTheTreeMissesFloodOnlyTheirBallots(t *testing.T) {
 	p := newPoll(t, "grid118.csv", sized(1, 60, 1)...)
 	env, ordered := p.Hosts[p.openers[0]].Node.Env, [steps]int{}
 	p.Hosts[p.voters[0][59]].Crash()
+	p.Run(period) // A death within the round would excuse its tree.
 	p.run()
 	env.Net = tapped{env.Net, func(_ block.Course, m gather.CallMessage) { ordered[m.Payload[0]] += m.Flood.Count() }}
 	p.run()
@@ -178,6 +179,7 @@ func TestVotersThatTheTreeMissesFloodOnlyTheirBallots(t *testing.T) {
 
 // A step takes about 260 ms, and the first round over twice as long.
 func TestTreeThatOnlyTricklesIsGivenUpSoonAfterItsUsualTime(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid118.csv", sized(1, 100, 1)...)
 	for _, delay := range []int{60, 26, 26, 26, 26, 26} {
 		for _, edge := range p.Graph.Edges() {
@@ -195,6 +197,24 @@ func TestTreeThatOnlyTricklesIsGivenUpSoonAfterItsUsualTime(t *testing.T) {
 	}}
 	if p.run(); listedAfter > step*3/2 {
 		t.Errorf("the first list left after %v, where a step took %v", listedAfter, step)
+	}
+}
+
+func TestBusyOpenerEndsFloodsForASlowTreeWithRepliesToSpare(t *testing.T) {
+	p := newFork()
+	p.delayLinks(48 * time.Millisecond)
+	victim := p.Host("v1").ID
+	p.corrupt(p.IDs("m"), dropping(func(_ *poll, packet *core.Packet) bool {
+		return packet.Port == core.PortGather && packet.Origin == victim
+	})(p))
+	p.Host("a").Overload = 100 * time.Millisecond
+	for range 4 {
+		p.run()
+	}
+	env, floods := p.Host("a").Node.Env, false
+	env.Net = tapped{env.Net, func(_ block.Course, m gather.CallMessage) { floods = floods || m.FloodAll && m.Attempt == 0 }}
+	if p.run(); floods {
+		t.Error("all voters still flood")
 	}
 }
 

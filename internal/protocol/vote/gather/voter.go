@@ -33,8 +33,9 @@ type caller struct {
 type heardCall struct {
 	number uint64
 	tag    Tag
-	// until is when replies cease to be of use.
-	until time.Duration
+	// leave is that of the newest attempt.
+	leave
+	attempt int
 	// in is nil unless the call is to this host.
 	in *Incoming
 }
@@ -73,14 +74,15 @@ type Incoming struct {
 	latest CallMessage
 	// route leads up the call's tree, or is nil. bypass is the way back by which the call came, if that crosses a removed host.
 	route, bypass core.Path
+	reroutes      int
 
 	reply    []byte
 	answered bool
 	// heardAt is when the call came, and took how long after that the reply was ready.
 	heardAt, took time.Duration
 	// held is how long after heardAt the last copy was ready to leave.
-	held      time.Duration
-	mustFlood bool
+	held               time.Duration
+	mustFlood, widened bool
 	// floods counts the times that the reply was flooded, the last of them at floodedAt.
 	floods    int
 	floodedAt time.Duration
@@ -91,6 +93,7 @@ func (g *Gatherer) hear(p core.Packet) {
 	if err != nil {
 		return
 	}
+	m.Audience = m.Addressees(g.env.Manifest())
 	c, now := g.callerOf(p.Origin, m.Incarnation), g.env.Now()
 	if c == nil || (c.forgotten.Has(m.Number) && c.find(m.Tag()) == nil) {
 		return
@@ -102,16 +105,21 @@ func (g *Gatherer) hear(p core.Packet) {
 	}
 	heard := c.find(m.Tag())
 	if heard == nil {
-		heard = g.remember(c, heardCall{number: m.Number, tag: m.Tag(), until: now + m.Lasts})
+		heard = g.remember(c, heardCall{number: m.Number, tag: m.Tag(), leave: leave{until: now + m.Lasts}})
+	}
+	if ordered := m.ordered(); len(ordered) > 0 && m.Attempt >= heard.attempt {
+		heard.voters, heard.ring, heard.others, heard.attempt = ordered, p.Ring, g.regionOf(p.Origin, &m), m.Attempt
+		g.noteOrder(p.Origin, &m)
 	}
 	if heard.in != nil {
+		heard.in.reroute(&m, p.Up)
 		heard.in.hearList(&m, p.Path)
 		return
 	}
 	if !m.Audience.Has(int(g.env.Self)) {
 		return
 	}
-	in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age, route: p.Up}
+	in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age, route: p.Up, widened: m.widens(g.env.Self)}
 	// If only a list gets here, the tree is broken.
 	in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.Attempt > 0
 	if in.route == nil && !in.mustFlood {
@@ -145,8 +153,8 @@ func (c *caller) makeRoom() {
 
 func (c *caller) heldBytes() (size int) {
 	for _, heard := range c.held {
-		if heard.in != nil {
-			size += len(heard.in.Payload) + len(heard.in.latest.Payload)
+		if size += len(heard.voters) + heard.ring.Named(); heard.in != nil {
+			size += len(heard.in.Payload) + len(heard.in.latest.Payload) + len(heard.in.latest.Audience)
 		}
 	}
 	return size
@@ -184,6 +192,9 @@ func (g *Gatherer) remember(c *caller, heard heardCall) *heardCall {
 func (in *Incoming) hearList(m *CallMessage, came core.Path) {
 	if m.Attempt <= in.latest.Attempt {
 		return
+	}
+	if m.widens(in.g.env.Self) && !in.widened { // No copy that has left may go so far.
+		in.widened, in.floods = true, 0
 	}
 	in.latest, in.mustFlood = *m, in.mustFlood || m.FloodAll
 	bypassed := in.bypass != nil

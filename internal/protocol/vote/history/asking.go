@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 )
 
 // asking is one request on its way.
@@ -138,7 +140,11 @@ func (h *History) transmit(a *asking, id uint64) (core.Path, bool) {
 	s := h.env.Sign(PurposeRequest, w)
 	packet := slices.Concat([]byte{packetRequest}, s.Encode())
 	if a.flood {
-		return nil, h.env.Net.Flood(nil, core.PortHistory, core.ClassMessage, packet)
+		var course block.Course
+		if p.triedHome = !p.triedHome; p.triedHome {
+			course = scope.Of(h.env.Manifest()).Toward(h.env.Self, a.to)
+		}
+		return nil, h.env.Net.Cast(course, core.PortHistory, core.ClassMessage, packet)
 	}
 	return h.env.Routes.Send(a.to, core.PortHistory, core.ClassMessage, packet)
 }

@@ -5,18 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 const (
-	// A bulletin costs every host a signature, and a request its two ends four, and each relay. So it pays for a host
-	// that shares electorates with one host in peerShare, and with leastPeers at least.
+	// A bulletin costs every host of its author's home a signature, and a request its two ends four, and each relay. So it pays for a host
+	// that shares electorates with one in peerShare of those, and with leastPeers at least.
 	peerShare, leastPeers = 4, 64
-	// The mesh floods one bulletin in bulletinGap, on average.
+	// A host gets one bulletin in bulletinGap, on average.
 	bulletinGap = 75 * time.Millisecond
 	// A host stops waiting for bulletins after a lull with no good one and no new start, and longestLull after the last was due.
 	lull, longestLull = 2 * pace.QuietPeriod, 30 * time.Second
@@ -33,8 +35,9 @@ type board struct {
 	dueAt, writtenAt, tendedAt time.Duration
 	// It waits for those of others until waitsUntil, which never passes endsAt.
 	waitsUntil, endsAt time.Duration
-	// digests holds what this host's own group has hashed to.
-	digests []startsDigest
+	// starts is what own was written with. digests holds what this host's own group has hashed to, in each authority.
+	starts  [][]startsDigest
+	digests map[manifest.AuthorityID][]startsDigest
 	unread  int
 }
 
@@ -54,7 +57,7 @@ func (h *History) openBoard() {
 			peers.Add(int(host))
 		}
 	})
-	b, now, hosts := &h.board, h.env.Now(), len(h.env.Manifest().Hosts)
+	b, now, hosts := &h.board, h.env.Now(), max(scope.Of(h.env.Manifest()).Home(h.env.Self).Hosts().Count(), 1)
 	window := time.Duration(hosts) * bulletinGap
 	b.endsAt = now + window + longestLull
 	if peers.Count() >= max(leastPeers, hosts/peerShare) {
@@ -103,27 +106,24 @@ func (h *History) tendBoard() {
 // tendBulletin writes this host's as soon as it can, and anew after each start that it hears of. The rounds that
 // it lists have then mostly ended when it is due.
 func (h *History) tendBulletin() {
-	b, next := &h.board, &bulletin{}
-	for group := range next.starts {
-		next.starts[group] = h.startsOf(group)
-	}
-	h.noteOwnGroup(next.starts[groupOf(h.env.Self)])
+	b := &h.board
 	var intact []*Log
+	var starts [][]startsDigest
 	h.each(func(l *Log) {
-		if l.debt.intact && !h.env.NoStore {
-			intact = append(intact, l)
+		if known := l.noteStarts(); l.debt.intact && !h.env.NoStore {
+			intact, starts = append(intact, l), append(starts, known)
 		}
 	})
-	outdated := b.own == nil || b.own.starts != next.starts || (b.whole && len(b.own.listings) != len(intact))
+	outdated := b.own == nil || !slices.EqualFunc(b.starts, starts, slices.Equal)
 	if outdated {
 		h.prolongBoard()
 	}
 	now := h.env.Now()
 	if settled := !outdated && now >= b.writtenAt+grantGap/2; b.whole && now >= b.dueAt && (settled || now >= b.dueAt+lull) {
-		b.posted = h.env.Net.Flood(nil, core.PortHistory, core.ClassMessage, append([]byte{packetBulletin}, tally.Encode(b.own)...))
+		b.posted = h.env.Net.Cast(block.Course{Bound: block.AtHome}, core.PortHistory, core.ClassMessage, append([]byte{packetBulletin}, tally.Encode(b.own)...))
 	} else if outdated {
-		b.own, b.whole, b.writtenAt = next, false, now
-		h.fill(next, intact)
+		b.own, b.starts, b.whole, b.writtenAt = &bulletin{}, starts, false, now
+		h.fill(b.own, intact)
 	}
 }
 
@@ -133,24 +133,40 @@ func (h *History) fill(own *bulletin, logs []*Log) {
 	}
 	h.env.Later(func() {
 		if h.board.own == own {
-			own.listings = append(own.listings, logs[0].listing())
+			list := logs[0].listing()
+			list.starts = h.board.starts[len(own.listings)]
+			own.listings = append(own.listings, list)
 			h.fill(own, logs[1:])
 		}
 	})
 }
 
-func (h *History) noteOwnGroup(digest startsDigest) {
-	if b := &h.board; !slices.Contains(b.digests, digest) {
-		b.digests = append(b.digests[max(0, len(b.digests)+1-keptDigests):], digest)
+// noteStarts returns those that this host knows now. Only a member is in them.
+func (l *Log) noteStarts() []startsDigest {
+	b, starts := &l.board, l.starts()
+	own, kept := l.ownGroup(starts), b.digests[l.id]
+	if scope.Of(l.env.Manifest()).Members(l.id).Has(int(l.env.Self)) && !slices.Contains(kept, own) {
+		if b.digests == nil {
+			b.digests = map[manifest.AuthorityID][]startsDigest{}
+		}
+		b.digests[l.id] = append(kept[max(0, len(kept)+1-keptDigests):], own)
 	}
+	return starts
 }
 
-// followsOwnStart reports whether a digest of this host's group was made with this incarnation.
-func (h *History) followsOwnStart(digest startsDigest) bool {
-	if !slices.Contains(h.board.digests, digest) {
-		h.noteOwnGroup(h.startsOf(groupOf(h.env.Self)))
+func (l *Log) ownGroup(starts []startsDigest) startsDigest {
+	return starts[int(l.env.Self)%len(starts)]
+}
+
+// followsOwnStart reports whether a listing's digest of this host's group was made with this incarnation.
+func (l *Log) followsOwnStart(starts []startsDigest) bool {
+	if len(starts) == 0 {
+		return false
 	}
-	return slices.Contains(h.board.digests, digest)
+	if !slices.Contains(l.board.digests[l.id], l.ownGroup(starts)) {
+		l.noteStarts()
+	}
+	return slices.Contains(l.board.digests[l.id], l.ownGroup(starts))
 }
 
 // onBulletin reads one behind the votes, since many come in one frame.
@@ -166,19 +182,12 @@ func (h *History) onBulletin(p core.Packet) {
 }
 
 func (h *History) readBulletin(author core.HostID, r *wire.Reader) {
-	var starts [startGroups]startsDigest
-	for group := range starts {
-		r.Fill(starts[group][:])
-	}
-	if r.Err() != nil || !h.followsOwnStart(starts[groupOf(h.env.Self)]) {
-		return
-	}
 	for range r.Below(manifest.MaxAuthorities + 1) {
-		l, body := h.logs[wire.ID[manifest.AuthorityID](r)], r.Bytes(core.MaxPayload)
+		l, starts, body := h.logs[wire.ID[manifest.AuthorityID](r)], wire.List(r, maxGroups, readDigest), r.Bytes(core.MaxPayload)
 		if r.Err() != nil {
 			return
 		}
-		if l != nil && l.debt.comparison != nil {
+		if l != nil && l.debt.comparison != nil && l.followsOwnStart(starts) {
 			l.debt.comparison.onListing(author, body)
 		}
 	}

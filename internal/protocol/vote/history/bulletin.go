@@ -7,30 +7,30 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 )
 
 // When a large mesh starts all at once, each host needs a page from most others, and nearly all those pages are empty. So each floods one
 // bulletin, which lists the slots that it holds. To a host that has the outcomes of all those, that says as much as an empty page.
-// A page answers a request that was made after the asker's start. A bulletin shows the same by a hash over the starts that its author knew.
+// A page answers a request that was made after the asker's start. A bulletin shows the same by a hash over the starts that its author knew
+// of each authority's members, so those of other regions make no difference.
 
 const (
-	// Hosts are hashed in so many groups, so that one more start leaves a bulletin good for most.
-	startGroups = 8
+	// Members are hashed in groups of groupSize or more, so that one more start leaves a large authority's listing good for most.
+	groupSize, maxGroups = 48, 8
 	// A listing reaches listedBefore rounds back from its author's start, unless it has maxListed by then.
 	listedBefore, maxListed = 2 * overlap, 64
 )
 
-type startsDigest [16]byte
+type startsDigest [12]byte
 
 // bulletin is a host's word on all its authorities.
-type bulletin struct {
-	starts   [startGroups]startsDigest
-	listings []listing
-}
+type bulletin struct{ listings []listing }
 
 // listing stands for a page of one authority that reaches down to from.
 type listing struct {
 	authority  manifest.AuthorityID
+	starts     []startsDigest
 	standing   standing
 	boundaries boundaryDigest
 	marks      [numStages]rank
@@ -40,11 +40,9 @@ type listing struct {
 }
 
 func (b *bulletin) Put(w *wire.Writer) {
-	for _, digest := range b.starts {
-		w.Raw(digest[:])
-	}
 	wire.PutList(w, b.listings, func(w *wire.Writer, list listing) {
 		wire.PutID(w, list.authority)
+		wire.PutList(w, list.starts, func(w *wire.Writer, digest startsDigest) { w.Raw(digest[:]) })
 		var body wire.Writer
 		list.put(&body)
 		w.Bytes(body)
@@ -77,19 +75,26 @@ func readListing(r *wire.Reader) (list listing) {
 	return list
 }
 
-func groupOf(host core.HostID) int { return int(host) % startGroups }
+func readDigest(r *wire.Reader) (digest startsDigest) {
+	r.Fill(digest[:])
+	return digest
+}
 
-// startsOf hashes the incarnations that a group of hosts has announced. Each has a random part, so none can be known before its start.
-func (h *History) startsOf(group int) startsDigest {
-	var w wire.Writer
-	for host := core.HostID(group); int(host) < len(h.env.Manifest().Hosts); host += startGroups {
-		if host == h.env.Self || h.inMesh(host) {
-			wire.PutID(&w, host)
-			h.env.Presence.Announced(host).Put(&w)
+// starts hashes the incarnations that the authority's members have announced, by groups. Each has a random part, so none can be known before its start.
+func (l *Log) starts() (digests []startsDigest) {
+	members := scope.Of(l.env.Manifest()).Members(l.id)
+	groups := make([]wire.Writer, min(max(members.Count()/groupSize, 1), maxGroups))
+	for v := range members.All() {
+		if host, w := core.HostID(v), &groups[v%len(groups)]; host == l.env.Self || l.inMesh(host) {
+			wire.PutID(w, host)
+			l.env.Presence.Announced(host).Put(w)
 		}
 	}
-	sum := sha256.Sum256(w)
-	return startsDigest(sum[:])
+	for _, group := range groups {
+		sum := sha256.Sum256(group)
+		digests = append(digests, startsDigest(sum[:]))
+	}
+	return digests
 }
 
 func (l *Log) listing() listing {

@@ -70,15 +70,20 @@ func TestBulletinsEndNoComparisonOfAHostThatLacksATally(t *testing.T) {
 			newer := w.Hosts[0].Node.Rounds.Known(0, slot+1, later)
 			w.restartCrowd(backup)
 			w.Run(time.Millisecond)
+			ports := &w.Hosts[crowd-1].Node.Env.Ports
+			before := *ports
 			w.Hosts[crowd-1].Do(func(n *node.Node) {
 				for _, result := range newer {
 					n.Rounds.History.Log(0).Keep(result.Record, nil)
 				}
+				ports[core.PortGather], ports[core.PortRound] = func(core.Packet) {}, func(core.Packet) {} // The voters would tell it.
 			})
-			if w.Run(15 * period); len(w.Hosts[crowd-1].Node.Rounds.History.Copying()) == 0 {
+			if w.Run(15 * period); w.held(crowd-1, slot).Record != nil {
+				t.Fatal("it has been given the tally")
+			} else if len(w.Hosts[crowd-1].Node.Rounds.History.Copying()) == 0 {
 				t.Fatal("it has ended its comparison")
 			}
-			w.tap = nil
+			w.tap, *ports = nil, before
 			w.wantWhole(slot, crowd-1)
 		})
 	}

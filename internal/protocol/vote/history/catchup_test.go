@@ -135,7 +135,7 @@ func TestNewDiskCopiesQuicklyButKeepsToItsShareWhileRoundsAreLeftOut(t *testing.
 	}
 	w.Run(period)
 	w.restart(1, sim.NewDisk())
-	w.Hosts[1].Node.Env.ShortUntil = time.Hour
+	w.Hosts[1].Node.Env.LoadUntil[core.Short] = time.Hour
 	w.Run(4 * time.Second)
 	if copied := w.count(1); copied < 100 || copied > 320 {
 		t.Errorf("a busy host copied %d outcomes in 4 s", copied)

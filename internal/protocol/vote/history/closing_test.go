@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The last host has no vote.
 func TestTallyWhoseRecordDiedWithItsOpenerIsReadOnceTheVotersHaveClosedIt(t *testing.T) {
+	tooltest.Slow(t)
 	for reader := 2; reader < 10; reader++ {
 		w := newWorld(t, layout(10, 9))
 		slot := w.open()

@@ -101,7 +101,7 @@ func (l *Log) accountFor(round *OpenRound) bool {
 	case slot < l.rememberedFrom(), !l.AmongOthers(round.Slot, tally.Slot{Term: l.spec().Term}):
 		return true
 	case l.Stranded(slot), tally.Overridden(l.env.Chain, tally.Slot{Authority: l.id, Term: round.Slot.Term, Number: endOfTime}):
-		l.setState(rowUnvouched, max(l.unvouchedBelow(), slot+1))
+		l.doubtAllIDs(slot)
 		return true
 	}
 	return false

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"time"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -19,8 +21,30 @@ func (h *History) shortestPaths() *graph.Tree {
 	return &h.distances.tree
 }
 
-// hopsTo makes a host that is unreachable the farthest.
-func (h *History) hopsTo(host core.HostID) uint { return uint(h.shortestPaths().Distance[host]) }
+// hopsTo makes a host that is unreachable the farthest. One on a thin spur counts as far, so that history is seldom copied from there.
+func (h *History) hopsTo(host core.HostID) uint {
+	const thinHops = 8
+	hops := h.shortestPaths().Distance[host]
+	if hops > 0 && h.onThinSpur(host) {
+		hops += thinHops
+	}
+	return uint(hops)
+}
+
+// onThinSpur reports whether a host has one link, which is thin.
+func (h *History) onThinSpur(host core.HostID) bool {
+	m := h.env.Manifest()
+	neighbours := m.Neighbours(host)
+	return len(neighbours) == 1 && m.Line(host, neighbours[0]).Thin()
+}
+
+// checkGap returns the least time between two routine checks. A thin spur may be paid for by the byte.
+func (h *History) checkGap() time.Duration {
+	if h.onThinSpur(h.env.Self) {
+		return 4 * checkEvery
+	}
+	return checkEvery
+}
 
 // usualHops returns the distance of the median host.
 func (h *History) usualHops() uint {
@@ -28,5 +52,5 @@ func (h *History) usualHops() uint {
 	if len(order) == 0 {
 		return 0
 	}
-	return h.hopsTo(core.HostID(order[len(order)/2]))
+	return uint(h.shortestPaths().Distance[order[len(order)/2]])
 }

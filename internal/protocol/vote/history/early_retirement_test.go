@@ -7,9 +7,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestOldVotersAreNeededUntilTheNewTermsFirstSlot(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(9, 4)
 	body.Authorities[0].Period = 20 * period
 	w := newWorld(t, body)

@@ -198,6 +198,9 @@ type Log struct {
 	emptyAsOf time.Duration
 	late      lateRuns
 	conflict  Conflict
+	doubted   unvouched
+	// Until closingUntil, closers are taken to be at work on a backlog.
+	closingUntil time.Duration
 	// sizes holds those of the newest outcomes, newest first.
 	sizes []sized
 

@@ -9,10 +9,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Hosts 1 to 3 lose power with the tally's lock on their disks, and come back to a mark that covers it.
 func TestIDOfALockedTallyStaysTakenOnceAMarkCoversItsSlot(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(7, 5)
 	body.Archivers, body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 5}, []manifest.HostID{0, 1}, nil
 	w := (&world{t: t, dated: true, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = 2 * period }}).start(body)

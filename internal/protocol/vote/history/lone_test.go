@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // loneVoter returns four hosts, of which host 0 alone votes and opens.
@@ -190,6 +191,7 @@ func TestRestoredOnlyVoterWaitsForItsStandby(t *testing.T) {
 }
 
 func TestRestoredOnlyVoterWaitsForTheNeighbourThatWasUpWhenItLastSaved(t *testing.T) {
+	tooltest.Slow(t)
 	for name, back := range map[string]int{"the standby": 1, "the neighbour": 2} {
 		t.Run(name+" comes back first", func(t *testing.T) {
 			body := layout(6, 1)

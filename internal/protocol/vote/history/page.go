@@ -48,6 +48,8 @@ func digestOf(boundaries []byte) boundaryDigest {
 type pageStyle struct {
 	brief, seal bool
 	spared      spared
+	// noBacklog lets the page leave out rounds that have neither an outcome nor a lock.
+	noBacklog bool
 }
 
 func (q pageRequest) Put(w *wire.Writer) {
@@ -57,6 +59,7 @@ func (q pageRequest) Put(w *wire.Writer) {
 	w.Bool(q.brief)
 	w.Bool(q.seal)
 	q.spared.Put(w)
+	w.Bool(q.noBacklog)
 	w.Count(q.doublings)
 	w.Raw(q.boundaries[:])
 }
@@ -128,7 +131,7 @@ func readPage(r *wire.Reader) *page {
 }
 
 func readPageRequest(r *wire.Reader) pageRequest {
-	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool(), readSpared(r)}, r.Below(maxDoublings + 1), boundaryDigest{}}
+	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool(), readSpared(r), r.Bool()}, r.Below(maxDoublings + 1), boundaryDigest{}}
 	r.Fill(q.boundaries[:])
 	return q
 }
@@ -160,7 +163,7 @@ func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		if at, has := q.have.Find(slot); has {
 			p.reached = max(q.have[at].From, q.From)
 		} else if !l.spares(q.spared, slot) {
-			size += l.addToPage(p, slot)
+			size += l.addToPage(p, slot, q.noBacklog && i < pageSlots-1) // A page shows the slot at which it ends.
 		}
 	}
 	l.peer(asker).served.Spend(l.env.Now(), time.Duration(size/(3*firstRoom))*requestGap) // A large page counts as two or three.
@@ -168,7 +171,7 @@ func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 }
 
 // addToPage adds what this host holds of a slot, and returns its size.
-func (l *Log) addToPage(p *page, slot uint64) int {
+func (l *Log) addToPage(p *page, slot uint64, noBacklog bool) int {
 	if record := l.Record(slot); record != nil {
 		p.records = append(p.records, record)
 		return len(record.Encode())
@@ -177,7 +180,7 @@ func (l *Log) addToPage(p *page, slot uint64) int {
 		return 0
 	}
 	round := l.rounds.Share(slot)
-	if round == nil {
+	if round == nil || noBacklog && round.Lock == nil {
 		return 0
 	}
 	p.open = append(p.open, round)

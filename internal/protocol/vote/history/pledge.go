@@ -270,7 +270,7 @@ const closersFirst = 10 * time.Second
 // and if this host holds a lock that the others have renounced, none could fail it either.
 func (l *Log) forgetIfEmpty() {
 	slots := l.openSlots(Span{From: 0, Below: l.spec().SlotAt(l.env.Wall().Add(-checkEvery - l.spec().Deadline))})
-	if len(slots) == 0 {
+	if len(slots) == 0 || l.env.Now() < l.closingUntil {
 		return
 	}
 	k := l.newLookup(slots[l.env.Rand.IntN(len(slots))], 1)
@@ -278,7 +278,11 @@ func (l *Log) forgetIfEmpty() {
 	k.enough = func() bool { return k.vouched(0) }
 	_ = k.run(func() { // If too many reads are waiting, the next check tries again.
 		if k.results[0].State == Empty {
-			l.env.After(closersFirst, func() { l.rounds.Forget(Span{From: k.from, Below: k.from + 1}) })
+			l.env.After(closersFirst, func() {
+				if l.env.Now() >= l.closingUntil {
+					l.rounds.Forget(Span{From: k.from, Below: k.from + 1})
+				}
+			})
 		}
 	})
 }

@@ -128,6 +128,7 @@ func (w *world) extent(host int) (extent history.Extent) {
 }
 
 func TestVotersWhoseTermHasNotBegunDoNotSayWhereHistoryBegins(t *testing.T) {
+	tooltest.Slow(t)
 	body := firstSiteAlone(3)
 	body.Archivers, body.ArchiveKeep = []manifest.HostID{0, 1}, time.Minute
 	w := newWorld(t, body)

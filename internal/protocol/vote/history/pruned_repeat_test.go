@@ -7,9 +7,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestRepeatOfAPrunedRoundsQuestionGetsThatRoundFromTheArchivers(t *testing.T) {
+	tooltest.Slow(t)
 	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = 2 * period }}).start(withArchivers())
 	ids, slot := map[uint64]string{}, uint64(0)
 	for range 8 {

@@ -144,8 +144,8 @@ func (p *idPage) finish() {
 		case used.id == "" || (taken && first.Slot == used.slot):
 		case p.vouched(used):
 			p.keepPrunedID(used)
-		case used.slot < p.reached: // It may be a lie, or the only honest referee's word.
-			p.setState(rowUnvouched, max(p.unvouchedBelow(), used.slot+1))
+		case used.slot < p.reached:
+			p.doubtID(used)
 		}
 	}
 	p.copyIDsFrom(p.reached, p.nextDoublings())
@@ -165,12 +165,6 @@ func (p *idPage) nextDoublings() int {
 func (l *Log) keepPrunedID(used usedID) {
 	l.env.Disk.Put(prunedIDTable, l.key(used.slot), []byte(used.id))
 	l.env.PutNumber(idTable, l.idKey(used.id), used.slot)
-}
-
-// unvouchedBelow returns the slot below which too few hosts have named some pruned round's id for this one to take it, or 0.
-func (l *Log) unvouchedBelow() uint64 {
-	below, _ := l.state(rowUnvouched)
-	return below
 }
 
 // archiversVouch reports whether hosts include two archivers, on whose word the round was pruned.

@@ -28,7 +28,7 @@ func (l *Log) Recall(id string, term uint64) (r Recall) {
 	r.Kept = !l.outdated(id) && first >= l.keptFrom() && (l.indexed() || first > l.doubtedIn())
 	start, _ := l.judge.Start(l.id, term)
 	switch {
-	case first < l.unvouchedBelow(), l.ids != nil && first < l.archivedBelow():
+	case first < l.unvouchedBelow(id), l.ids != nil && first < l.archivedBelow():
 		r.Doubts = l.judge.TermAt(l.id, first)
 	case first < start && d.idsIn < term:
 		r.Doubts = max(d.idsIn, l.judge.TermAt(l.id, first))
@@ -53,7 +53,7 @@ func (l *Log) Hindrance(id string) (why string, forGood bool) {
 		return "its date is over a day old", true
 	}
 	c := l.debt.comparison
-	kept := max(l.keptFrom(), min(l.unvouchedBelow(), l.debt.start)) // No ballot speaks for a term whose voters have left.
+	kept := max(l.keptFrom(), min(l.unvouchedBelow(id), l.debt.start)) // No ballot speaks for a term whose voters have left.
 	if l.firstChance(id) < kept && (c == nil || c.hasIDs) {
 		lost := l.spec().SlotStart(kept).UTC()
 		return fmt.Sprintf("some history from before %s is lost", lost.Format(time.DateTime+" MST")), true

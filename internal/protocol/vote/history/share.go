@@ -175,6 +175,9 @@ func (l *Log) layout() uint64 {
 
 // copyShare fetches what this host may lack of its share: it has a new disk, was away, or has moved up in some lines.
 func (l *Log) copyShare() {
+	if l.sharer.pass == nil && (l.marks.released >= l.floor() || !l.spec().Retired && !l.env.Manifest().VotesIn(l.env.Self, l.id)) { // The layout would keep every authority's keys in memory.
+		return
+	}
 	s, pass := &l.sharer, &sharePass{Span: Span{From: l.marks.released, Below: l.floor()}, layout: l.layout()}
 	if s.pass != nil && s.pass.layout == pass.layout {
 		return

@@ -75,6 +75,7 @@ func TestVotersShareOutTheCopiesThatTheArchiversAreTooFewFor(t *testing.T) {
 }
 
 func TestArchiversThatGaveReceiptsAndThenDeletedAllTakeNoTally(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot, keeper := sharedOut(t)
 	w.Hosts[keeper].Crash()
 	w.Hosts[8].Crash()
@@ -95,6 +96,7 @@ func TestArchiversThatGaveReceiptsAndThenDeletedAllTakeNoTally(t *testing.T) {
 }
 
 func TestNewDiskCopiesItsShare(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot, keeper := sharedOut(t)
 	w.Hosts[7].Crash()
 	w.replaceDisk(keeper, sim.NewDisk())
@@ -104,6 +106,7 @@ func TestNewDiskCopiesItsShare(t *testing.T) {
 
 // Version 5 deletes a share, and leaves alone the rows that it does not know.
 func TestShareIsCopiedAgainAfterAWayBackToVersion5(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot, keeper := sharedOut(t)
 	h := w.Hosts[keeper]
 	h.Crash()
@@ -121,6 +124,7 @@ func TestShareIsCopiedAgainAfterAWayBackToVersion5(t *testing.T) {
 }
 
 func TestShareOfARevokedVoterGoesToAnother(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot, keeper := sharedOut(t)
 	w.Hosts[keeper].Crash()
 	w.amend(func(b *manifest.Body) { b.Drop(manifest.HostID(keeper)) })
@@ -131,6 +135,7 @@ func TestShareOfARevokedVoterGoesToAnother(t *testing.T) {
 }
 
 func TestNextInLineKeepsTheShareOfADeadVoter(t *testing.T) {
+	tooltest.Slow(t)
 	w := sharing(t, 7)
 	w.Hosts[3].Crash()
 	var slots []uint64
@@ -155,6 +160,7 @@ func TestNextInLineKeepsTheShareOfADeadVoter(t *testing.T) {
 }
 
 func TestOperatorsArchiveRelievesAVoterOfItsShare(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot, keeper := sharedOut(t)
 	w.prune(slot+1, keeper)
 	w.Run(time.Minute)
@@ -162,6 +168,7 @@ func TestOperatorsArchiveRelievesAVoterOfItsShare(t *testing.T) {
 }
 
 func TestFormerVoterIsNotRetiredWithTheLastCopyOfItsShare(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot, keeper := sharedOut(t)
 	w.Hosts[7].Crash()
 	w.Hosts[8].Crash()
@@ -184,6 +191,7 @@ func TestFormerVoterIsNotRetiredWithTheLastCopyOfItsShare(t *testing.T) {
 }
 
 func TestLastVotersOfARetiredAuthorityStayWhileTheyKeepShares(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot, keeper := sharedOut(t)
 	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true })
 	if w.Run(time.Minute); w.mayRetire(9, false, 0, 1, 2, 3, 4, 5, 6) {
@@ -196,6 +204,7 @@ func TestLastVotersOfARetiredAuthorityStayWhileTheyKeepShares(t *testing.T) {
 }
 
 func TestNoLossIsDeclaredWhileAllArchiversRefillFromASilentKeeper(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot, keeper := sharedOut(t)
 	w.Hosts[keeper].Crash()
 	if got := w.read(9, slot-1); !got.Unheld {

@@ -184,6 +184,9 @@ func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	l.noteKept(record)
 	l.clock.storeAt = 0
 	l.noteLate(record)
+	if record.View > 0 {
+		l.closingUntil = l.env.Now() + closersFirst
+	}
 	if record.Saved() {
 		l.leaveTrace(record.Slot.Number)
 	}

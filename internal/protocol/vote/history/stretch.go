@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -60,8 +61,14 @@ func (h *History) rowsFor(q query) (rows []core.Stretch) {
 			rows = h.Log(q.authority).rowsOfPage(request)
 		}
 	case q.kind == kindSurvey:
-		if s, l := readSurvey(r), h.Log(q.authority); l.RowsBehind(s.From, 1) != nil {
-			rows = append(l.rowsIn(Span{From: s.From, Below: s.From + uint64(s.Count)}, s.Count), l.Rows(l.floor(), 1)...)
+		s, l := readSurvey(r), h.Log(q.authority)
+		if l.RowsBehind(s.From, 1) != nil {
+			rows = l.rowsIn(Span{From: s.From, Below: s.From + uint64(s.Count)}, s.Count)
+		}
+		rows = append(rows, l.RowsBehind(l.floor(), 1)...) // Each report names the oldest outcome.
+	case q.kind == kindChallenge:
+		if c, l := tally.ReadChallenge(r), h.Log(q.authority); r.Finish() == nil && l.RowsBehind(c.From, 1) != nil {
+			rows = l.rowsIn(Span{From: c.From, Below: c.From + uint64(c.Count)}, c.Count)
 		}
 	case q.kind == kindHolds:
 		if slots := readHoldsRequest(r).slots; len(slots) > 0 {

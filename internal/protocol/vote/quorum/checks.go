@@ -17,6 +17,9 @@ const maxProven = 512
 // gatherChecks is short beside a closer's step on full processors.
 const gatherChecks = 150 * time.Millisecond
 
+// tellWithin is how long the verdicts of a batch give way to other work.
+const tellWithin = 100 * time.Millisecond
+
 // Claimer does the cheap part of a check, and returns the sums that need pairings. It runs beside the loop.
 type Claimer func(*manifest.Chain) ([]keys.Claim, error)
 
@@ -110,19 +113,31 @@ func (d *Desk) runChecks() {
 	d.env.Work(core.Background, func() { verdicts = c.verify(chain, batch) }, func() { d.tell(batch, verdicts) })
 }
 
-// tell gives one verdict at a time, since keeping a record takes long enough to hold up a vote.
+// tell gives one verdict at a time, since keeping a record takes long enough to hold up a vote. A full loop
+// takes up so little of such work that outcomes would come faster, so after tellWithin it gives all that are left.
 func (d *Desk) tell(batch []check, verdicts []error) {
-	d.env.Later(func() {
-		d.blame(batch[0].from, verdicts[0])
-		batch[0].done(verdicts[0])
-		if len(batch) > 1 {
-			d.tell(batch[1:], verdicts[1:])
-			return
+	var overdue core.Timer
+	give := func(count int) {
+		for ; count > 0 && len(batch) > 0; count-- {
+			d.blame(batch[0].from, verdicts[0])
+			batch[0].done(verdicts[0])
+			if batch, verdicts = batch[1:], verdicts[1:]; len(batch) > 0 {
+				continue
+			}
+			overdue.Stop()
+			if d.checker.running = false; d.checker.hold == nil {
+				d.runChecks()
+			}
 		}
-		if d.checker.running = false; d.checker.hold == nil {
-			d.runChecks()
+	}
+	var next func()
+	next = func() {
+		if give(1); len(batch) > 0 {
+			d.env.Later(next)
 		}
-	})
+	}
+	overdue = d.env.After(tellWithin, func() { give(len(batch)) })
+	d.env.Later(next)
 }
 
 func (c *checker) verify(chain *manifest.Chain, batch []check) []error {

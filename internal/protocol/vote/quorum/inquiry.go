@@ -27,15 +27,23 @@ type Caller struct {
 	series *gather.Series
 	// Heard holds the hosts that have replied to any of the calls, in time or not.
 	Heard *wire.Bits
+	// Patience is the least that each call waits before it lists the missing.
+	Patience time.Duration
 }
 
 // NewCaller returns a caller whose calls are retried for at most the given time.
 func (d *Desk) NewCaller(a tally.Agreement, lasting time.Duration) Caller {
-	return Caller{a, d.env, d, d.gatherer.NewSeries(a.Slot.Authority, d.env.Now()+lasting), new(wire.Bits)}
+	return Caller{a, d.env, d, d.gatherer.NewSeries(a.Slot.Authority, d.env.Now()+lasting), new(wire.Bits), 0}
 }
 
-// Prolong gives the next call half a pace, however little time is left.
-func (from Caller) Prolong() { from.series.Prolong(Pace(from.Agreement) / 2) }
+// BeganLate is gather.Series.BeganLate.
+func (from Caller) BeganLate() { from.series.BeganLate() }
+
+// Overtime is how long after its deadline the opener of a round may still finish it.
+func Overtime(a tally.Agreement) time.Duration { return Pace(a) / 2 }
+
+// Prolong has the next calls last for so long, and then for the overtime.
+func (from Caller) Prolong(left time.Duration) { from.series.Prolong(left + Overtime(from.Agreement)) }
 
 // Announce tells the voters, the openers and any others something that needs no reply.
 func (from Caller) Announce(call *Call, others ...core.HostID) {
@@ -64,7 +72,8 @@ type Inquiry struct {
 	// replied holds the members whose replies have been in that queue.
 	replied  wire.Bits
 	batchDue core.Timer
-	relaxed  bool
+	// relaxed says that no step waits for more replies, and closing that the call is a closer's.
+	relaxed, closing bool
 
 	// hint came with the reply that is being received. unhinted holds the shares that had none, until a job decodes them.
 	hint     []byte
@@ -89,34 +98,35 @@ func (q *Inquiry) Ask(c *Call) {
 	if c.Kind == CallMotion {
 		q.Expect = q.Expecting(tally.PurposeBallot, c.Value.Motion.Hash)
 	}
-	onlySlow := q.slowness(c)
+	q.closing = c.View > 0
+	listsAt := q.env.Now() + q.Patience
+	if q.Patience > 0 {
+		q.series.TryRoutesFirst()
+	}
 	q.Call = q.series.Call(gather.Request{
-		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.desk.openers(q.Slot.Authority), Slow: c.Kind == CallMotion, Expect: q.Expect, OnReply: q.receive,
+		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.desk.openers(q.Slot.Authority), Slow: c.Kind == CallMotion, Enough: q.enough(c), Expect: q.Expect, OnReply: q.receive,
 		OnHint: func(hint []byte) { q.hint = hint },
 		Wanted: func(voter core.HostID) bool {
 			member, _ := q.Member(voter)
-			return !q.Answered.Has(member) && q.unchecked[voter] == 0 && !onlySlow()
+			return !q.Answered.Has(member) && q.unchecked[voter] == 0 && q.env.Now() >= listsAt
 		},
 	})
 }
 
-// slowness returns a test of whether a closer's replies are most likely waiting for processors. A backlog takes seconds for each step,
-// no deadline presses, and to flood the replies would double the work.
-func (q *Inquiry) slowness(c *Call) func() bool {
-	env := q.env
-	if c.View == 0 || !env.ShortOfCPU() {
-		return func() bool { return false }
+// enough returns how many replies will do for a call that needs no quorum's. Any third of the hosts has a member in each quorum.
+func (q *Inquiry) enough(c *Call) int {
+	if c.Kind != CallKeep {
+		return 0
 	}
-	began, busy := env.Now(), env.Busy()
-	var lookAgain time.Duration
-	full := true
-	return func() bool {
-		age := env.Now() - began
-		if full && age >= lookAgain { // A look reads a file, and the test is made for each voter.
-			full, lookAgain = env.Busy()-busy >= age*9/10, age+gatherChecks
-		}
-		return full && age < 2*Pace(q.Agreement)
+	return (len(q.Members) + 2) / 3
+}
+
+// urgency puts an opener's step ahead of the shares that its host owes other rounds, whose quorums can do without them.
+func (q *Inquiry) urgency() core.Urgency {
+	if q.relaxed || q.closing {
+		return core.Urgent
 	}
+	return core.Leading
 }
 
 // Relax ends retries, but still takes replies.
@@ -186,7 +196,7 @@ func (q *Inquiry) expect(shares []keys.Share) {
 	}
 	shares, q.unhinted = q.unhinted, nil
 	suite := q.Manifest.Suite
-	q.env.Work(core.Urgent, func() {
+	q.env.Work(q.urgency(), func() {
 		for _, share := range shares {
 			suite.Expect(share)
 		}
@@ -205,7 +215,7 @@ func (q *Inquiry) checkQueue() {
 	replies, chain, a := q.queue, q.env.Chain, q.Agreement
 	q.queue, q.Checking = nil, true
 	var genuine []Reply
-	q.env.Work(core.Urgent, func() { genuine = checkReplies(chain, a, replies) }, func() {
+	q.env.Work(q.urgency(), func() { genuine = checkReplies(chain, a, replies) }, func() {
 		q.Checking = false
 		for _, reply := range replies {
 			q.unchecked[reply.Statement().Host]--

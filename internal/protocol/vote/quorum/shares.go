@@ -96,7 +96,7 @@ func (c *Shares) SumUp() {
 	}
 	var certificates map[keys.Hash]tally.Certificate
 	a := c.Agreement
-	c.env.Work(core.Urgent, func() {
+	c.env.Work(c.urgency(), func() {
 		certificates = sumSignedShares(a, all)
 		if certificates == nil {
 			bad = Hunt(all, func(some []*tally.SignedShare) bool { return sumSignedShares(a, some) != nil })
@@ -134,6 +134,7 @@ func (c *Shares) noteSpoiler(member int, signedShare *tally.SignedShare) {
 	if signedShare.Statement.Signature != (keys.Signature{}) {
 		c.env.Standing.Report(tally.Forgery(&signedShare.Statement))
 	}
+	c.env.Mishaps.Fire(core.Mishap{Kind: core.FalseShare, Count: 1, Path: core.Path{c.env.Self, signedShare.Statement.Host}})
 }
 
 // sumSignedShares returns a certificate for each digest, or nil if any is wrong.

@@ -160,7 +160,7 @@ func TestOverloadedVotersAwaitARecordThatIsALittleLate(t *testing.T) {
 	w.Run(5 * period)
 	asked := 0
 	for _, h := range w.Hosts {
-		h.Overload = pace.MaxOverload
+		h.Overload, h.Node.Env.LoadUntil[core.Strained] = pace.MaxOverload, time.Hour
 		deliver := h.Node.Env.Ports[core.PortHistory]
 		h.Node.Env.Ports[core.PortHistory] = func(p core.Packet) { asked++; deliver(p) }
 	}

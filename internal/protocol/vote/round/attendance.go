@@ -8,17 +8,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
-// closerOverloads is how many times its overload a host adds to a closer's time. A step passes several hosts, which are likely to be as late.
-const closerOverloads = 6
+// closerLags is how many times the lag a host adds to a closer's time. A step passes several hosts, which are likely to be as late.
+const closerLags = 6
 
 // attendance says for how long other closers leave a slot to the one that is at work on it.
 // Honest closers therefore do not contest a slot, and one that only looks busy gets a bounded time, once.
 type attendance struct {
 	member int
 	until  time.Duration
-	// stage is the furthest that any closer has got, and reached is when.
-	stage   uint64
-	reached time.Duration
+	// stage is the furthest that any closer has got, and reached is when. lastStep, unless 0, is how long that took from the stage before.
+	stage             uint64
+	reached, lastStep time.Duration
 	// tried holds the closers that have had their time for a first step.
 	tried wire.Bits
 	// leading holds the time at which each closer first got further than all others.
@@ -40,7 +40,13 @@ func (sl *slot) attend(member int, stage uint64) bool {
 		// Slow steps earn more time, and so does each closer after the first, so that even a very slow mesh ends a view.
 		limit := t.leading[member] + time.Duration(len(t.leading))*2*hold
 		until := min(now+max(hold, 2*(now-t.reached)), limit)
-		t.stage, t.reached = stage, now
+		if t.stage > 0 {
+			t.lastStep = max(now-t.reached, 1)
+			if t.member == member {
+				sl.auth.share.step = t.lastStep
+			}
+		}
+		t.stage, t.reached, sl.auth.share.heardAt = stage, now, now
 		if until <= now {
 			return false
 		}
@@ -60,12 +66,16 @@ func (sl *slot) attend(member int, stage uint64) bool {
 // On an overloaded mesh a closer that seems silent is only slow, and each rival would make it slower.
 func (sl *slot) attended() bool {
 	until := sl.closing.attendance.until
-	return sl.busy > 0 || sl.offered > 0 || (until > 0 && sl.env.Now() < until+closerOverloads*sl.env.Overload())
+	return sl.busy > 0 || sl.offered > 0 || (until > 0 && sl.env.Now() < until+closerLags*sl.lag())
 }
 
 // sitsOut reports whether this host leaves a turn of closing out. On an overloaded mesh a closer's call takes several turns
-// to be heard, and each would add a rival. Every host draws the same lot.
+// to be heard, and each would add a rival. Every host draws the same lot. A backlog's turns are far apart already.
 func (sl *slot) sitsOut(turn uint64) bool {
 	length, lot := turnLength(sl.Agreement), rand.New(rand.NewPCG(turn, uint64(sl.auth.id))).Float64()
-	return lot >= float64(length)/float64(length+2*sl.env.Overload())
+	apart := length
+	if sl.rationed() {
+		apart = time.Duration(sl.turnsApart()) * length
+	}
+	return lot >= float64(apart)/float64(length+2*sl.lag())
 }

@@ -21,8 +21,8 @@ type closer struct {
 	sl    *slot
 	turn  uint64
 	calls quorum.Caller
-	// began is when it last took the slot up.
-	began time.Duration
+	// began is when it last took the slot up, and calledAt when it last made a call.
+	began, calledAt time.Duration
 	// callsEnd is when the retries of calls end.
 	callsEnd time.Duration
 	// evidence is the newest view-change certificate known, and best the highest lock. Both are verified.
@@ -45,7 +45,7 @@ type closer struct {
 func (sl *slot) close(turn uint64) {
 	c := sl.closer
 	if sl.gone || (c != nil && c.turn >= turn && sl.turnIsNear(c.turn)) || sl.Place < 0 || sl.beyondRecovery() ||
-		!sl.env.CatchUp.Complete() || sl.attended() || sl.auth.room() == 0 {
+		!sl.env.CatchUp.Complete() || sl.attended() || !sl.inShare(turn, 0) {
 		return
 	}
 	if sl.Lock != nil && !sl.closing.lockChecked {
@@ -67,7 +67,7 @@ func (sl *slot) close(turn uint64) {
 		sl.closer = c
 		c.resume()
 	}
-	c.began = sl.env.Now()
+	c.began, sl.auth.share.spent = sl.env.Now(), turn
 	sl.attend(sl.Place, 0)
 }
 
@@ -112,7 +112,7 @@ func (c *closer) address(call *quorum.Call) {
 	if c.callsEnd-sl.env.Now() < lasting*3/4 {
 		c.calls, c.callsEnd = sl.auth.desk.NewCaller(sl.Agreement, lasting), sl.env.Now()+lasting
 	}
-	call.Slot, call.Turn = sl.Slot, c.turn
+	call.Slot, call.Turn, c.calls.Patience, c.calledAt = sl.Slot, c.turn, sl.patience(), sl.env.Now()
 	sl.auth.address(call)
 }
 

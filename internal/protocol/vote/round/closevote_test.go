@@ -38,46 +38,49 @@ func TestBallotsThatAreStillStreamingInAreWaitedFor(t *testing.T) {
 	}
 }
 
-func TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFit(t *testing.T) {
-	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "KH4c", "winner 0, late true")
-	voteBehindALateQuorum(t, (*world).wantSaved)
-}
-
-func TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFitButForItsKeeping(t *testing.T) {
-	tooltest.Slow(t)
-	voteBehindALateQuorum(t, (*world).wantCertified)
-}
-
-// The paths leave no time for a timeout. The quorum is complete only after 1.3 s, and the deciding ballots are close behind.
-func voteBehindALateQuorum(t *testing.T, await ending) {
-	w := newWorld(t, 10)
-	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
-	w.delayLinks(100 * time.Millisecond)
-	w.want(round.Saved, w.propose(0), period, 0)
-	slot := w.closeVoteAt(900 * time.Millisecond)
-	for i := range 4 {
-		w.stall(6+i, time.Duration(320+30*i)*time.Millisecond)
-	}
-	if result := await(w, slot, period); result.Count.Winner != yes || result.Late {
+func TestBallotsBehindALateQuorumAreWaitedForWhileTheLaterStepsFit(t *testing.T) {
+	if result := voteBehindALateQuorum(t, 11); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
 
-// The same, but the ballot that completes the quorum is a silent agent's.
-func TestBallotsBehindALateAbstentionAreWaitedFor(t *testing.T) {
-	w := newWorld(t, 10)
+// The paths leave no time for a timeout. The quorum is complete only after 1.3 s, and the deciding ballots are close behind.
+func voteBehindALateQuorum(t *testing.T, voters int) round.Result {
+	w := newWorld(t, voters)
+	w.delayLinks(100 * time.Millisecond)
+	w.want(round.Saved, w.propose(0), period, 0)
+	slot := w.closeVoteAt(900 * time.Millisecond)
+	for i := range 4 {
+		w.stall(voters-4+i, time.Duration(320+30*i)*time.Millisecond)
+	}
+	return w.want(round.Saved, slot, period, 0)
+}
+
+// Among 3f+1 voters three steps follow the tally, so the deciding ballots of these stories cannot be in time.
+func TestWaitForBallotsLeavesTimeToKeepTheRecord(t *testing.T) {
+	tooltest.Slow(t)
+	if voteBehindALateQuorum(t, 10).Late {
+		t.Error("it was late behind a late quorum")
+	}
+	if loseADecidingVoteOnLongPaths(t, 22, 0).Late {
+		t.Error("it was late for a vote that the tree lost")
+	}
+}
+
+// The ballot that completes a late quorum is a silent agent's.
+func TestBallotsBehindALateAbstentionAreWaitedForWhileTheLaterStepsFit(t *testing.T) {
+	w := newWorld(t, 11)
 	w.choose = func(agent manifest.AgentID) int {
-		return []int{no, no, no, yes, yes, yes, silent, yes, yes, yes}[agent]
+		return []int{no, no, no, no, yes, yes, yes, silent, yes, yes, yes}[agent]
 	}
 	w.delayLinks(100 * time.Millisecond)
 	w.want(round.Saved, w.propose(0), period, 0)
 	slot := w.propose(0)
 	for i := range 3 {
-		w.stall(7+i, time.Duration(1240+10*i)*time.Millisecond)
+		w.stall(8+i, time.Duration(1240+10*i)*time.Millisecond)
 	}
 	w.Run(900 * time.Millisecond)
-	w.stall(6, 320*time.Millisecond)
+	w.stall(7, 320*time.Millisecond)
 	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
@@ -89,17 +92,8 @@ func TestBallotsThatHaveStoppedComingDoNotCostTheRound(t *testing.T) {
 	}
 }
 
+// The later steps take 1.3 s here, so the usual wait for the voter that is gone would cost the round.
 func TestCloseVoteOnLongPathsClosesInTime(t *testing.T) {
-	tooltest.ExpectFailure(t, "KH4c", notSavedYet)
-	voteCloselyOnLongPaths(t, (*world).wantSaved)
-}
-
-func TestCloseVoteOnLongPathsClosesInTimeButForItsKeeping(t *testing.T) {
-	voteCloselyOnLongPaths(t, (*world).wantCertified)
-}
-
-// Two steps take 0.9 s here, so the usual wait for the voter that is gone would cost the round.
-func voteCloselyOnLongPaths(t *testing.T, await ending) {
 	w := newWorld(t, 10)
 	w.Hosts[9].Crash()
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
@@ -108,7 +102,7 @@ func voteCloselyOnLongPaths(t *testing.T, await ending) {
 			w.Link(h.ID, other.ID).Delay = 220 * time.Millisecond
 		}
 	}
-	if result := await(w, w.propose(0), period); result.Count.Winner != tally.Undecided || result.Late {
+	if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != tally.Undecided || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
@@ -126,51 +120,27 @@ func TestLateVoteThatTheTreeLosesStillDecides(t *testing.T) {
 	}
 }
 
-func TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPaths(t *testing.T) {
+// A busy opener's timers ring late, and its last rounds were slow.
+func TestDecidingVoteThatTheTreeLosesIsAskedForWhileTheLaterStepsFit(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "KH4c", notSavedYet)
-	loseADecidingVoteOnLongPaths(t, (*world).wantSaved)
-}
-
-func TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPathsButForItsKeeping(t *testing.T) {
-	tooltest.Slow(t)
-	loseADecidingVoteOnLongPaths(t, (*world).wantCertified)
+	for _, overload := range []time.Duration{0, period / 4} {
+		if result := loseADecidingVoteOnLongPaths(t, 23, overload); result.Count.Winner != yes || result.Late {
+			t.Errorf("with an overload of %v: winner %d, late %v", overload, result.Count.Winner, result.Late)
+		}
+	}
 }
 
 // A step takes 0.38 s, so the flood that brings the deciding vote must start soon after the quorum's ballots have come.
-func loseADecidingVoteOnLongPaths(t *testing.T, await ending) {
-	w := newWorld(t, 22)
-	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/10)] }
+func loseADecidingVoteOnLongPaths(t *testing.T, voters int, overload time.Duration) round.Result {
+	w := newWorld(t, voters)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, int(agent)/(voters-12))] }
 	w.delayLinks(190 * time.Millisecond)
 	w.want(round.Saved, w.propose(0), period, 0)
-	w.loseRoutedReplies(21)
-	if result := await(w, w.propose(0), period); result.Count.Winner != yes || result.Late {
-		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	w.loseRoutedReplies(core.HostID(voters - 1))
+	if overload > 0 {
+		w.Hosts[0].Overload, w.Hosts[0].Node.Env.LoadUntil[core.Strained] = overload, time.Hour
 	}
-}
-
-func TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLoses(t *testing.T) {
-	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "KH4c", notSavedYet)
-	loseADecidingVoteOfABusyOpener(t, (*world).wantSaved)
-}
-
-func TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLosesButForItsKeeping(t *testing.T) {
-	tooltest.Slow(t)
-	loseADecidingVoteOfABusyOpener(t, (*world).wantCertified)
-}
-
-// The same, on an opener whose timers ring late and whose last rounds were slow.
-func loseADecidingVoteOfABusyOpener(t *testing.T, await ending) {
-	w := newWorld(t, 22)
-	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/10)] }
-	w.delayLinks(190 * time.Millisecond)
-	w.want(round.Saved, w.propose(0), period, 0)
-	w.loseRoutedReplies(21)
-	w.Hosts[0].Overload, w.Hosts[0].Node.Env.StrainedUntil = period/4, time.Hour
-	if result := await(w, w.propose(0), period); result.Count.Winner != yes || result.Late {
-		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
-	}
+	return w.want(round.Saved, w.propose(0), period, 0)
 }
 
 // loseRoutedReplies has only floods bring a voter's replies to host 0.
@@ -250,33 +220,26 @@ func TestVoterThatIsOnlySlowIsWaitedForAfterASlowStart(t *testing.T) {
 	}
 }
 
-func TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlow(t *testing.T) {
-	tooltest.ExpectFailure(t, "KH4c", "it was late")
-	slowDownWithAVoterGone(t, (*world).wantSaved)
-}
-
-func TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlowButForItsKeeping(t *testing.T) {
-	slowDownWithAVoterGone(t, (*world).wantCertified)
-}
-
 // The paths have really become long, and the voter that is missing was missing before.
-func slowDownWithAVoterGone(t *testing.T, await ending) {
-	w := newWorld(t, 10)
-	w.Hosts[9].Crash()
+func TestVoterThatWasGoneLastTimeGetsNoTimeThatSlowStepsNeed(t *testing.T) {
+	w := newWorld(t, 11)
+	w.Hosts[10].Crash()
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.delayLinks(220 * time.Millisecond)
-	if result := await(w, w.closeVoteAt(500*time.Millisecond), period); result.Late {
+	if w.want(round.Saved, w.closeVoteAt(500*time.Millisecond), period, 0).Late {
 		t.Error("it was late")
 	}
 }
 
-// closeVoteAt opens a round in which the first four hosts vote against and the rest in favour, all at the given time.
+// closeVoteAt opens a round in which the last six hosts vote in favour and the rest against, all at the given time.
 func (w *world) closeVoteAt(after time.Duration) uint64 {
 	w.choose = func(manifest.AgentID) int { return silent }
 	slot := w.propose(0)
 	w.Run(after)
 	for host, h := range w.Hosts {
-		h.Do(func(n *node.Node) { n.Rounds.Vote(manifest.AgentID(host), 0, slot, []int{no, yes}[min(1, host/4)]) })
+		h.Do(func(n *node.Node) {
+			n.Rounds.Vote(manifest.AgentID(host), 0, slot, []int{no, yes}[min(1, host/(len(w.Hosts)-6))])
+		})
 	}
 	return slot
 }
@@ -298,6 +261,19 @@ func (w *world) stall(host int, lasting time.Duration) {
 	w.After(lasting, w.Hosts[host].Resume)
 }
 
+// The first step of a round is the heaviest, and on busy hosts says too much of the next.
+func TestWaveOfBallotsIsNotCutShortThoughItIsSlow(t *testing.T) {
+	w := newWorld(t, 11)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/5)] }
+	slot := w.propose(0)
+	for host := 1; host < 11; host++ {
+		w.stall(host, time.Duration(300+60*host)*time.Millisecond)
+	}
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
 // The quorum's ballots take 0.8 s, and the one that decides 1.45 s, although it was cast at 0.7 s.
 func TestMeshThatIsTooSlowForTheDecidingVoteSavesNoUndecidedTally(t *testing.T) {
 	w := newWorld(t, 10)
@@ -317,19 +293,16 @@ func TestMeshThatIsTooSlowForTheDecidingVoteSavesNoUndecidedTally(t *testing.T) 
 	}
 }
 
-func TestVotesHeldForASilentAgentAreWaitedForOnLongPaths(t *testing.T) {
-	body := sim.Layout(complete(10))
-	body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents)))
-	body.Agents = append(body.Agents, manifest.Agent{Name: "silent", Host: 9})
-	w := worldOf(t, sim.Options{Body: body})
-	w.choose = func(agent manifest.AgentID) int {
-		return []int{no, no, no, no, yes, yes, yes, yes, yes, yes, silent}[min(10, agent)]
-	}
-	w.delayLinks(220 * time.Millisecond)
-	w.propose(0)
-	w.nextSlot()
-	if result := w.want(round.Saved, w.propose(0), 4*period, 0); result.Count.Winner != yes {
-		t.Errorf("winner %d", result.Count.Winner)
+// The deciding vote is held for a silent agent until 1.05 s, and three steps must follow.
+func TestVoteHeldForASilentAgentIsWaitedForOnlyIfItCanBeInTime(t *testing.T) {
+	for delay, winner := range map[time.Duration]int{100 * time.Millisecond: yes, 220 * time.Millisecond: tally.Undecided} {
+		w := worldWithASilentAgent(t)
+		w.delayLinks(delay)
+		w.propose(0)
+		w.nextSlot()
+		if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != winner || result.Late {
+			t.Errorf("with links of %v: winner %d, late %v", delay, result.Count.Winner, result.Late)
+		}
 	}
 }
 
@@ -344,19 +317,9 @@ func TestOverloadedOpenerWaitsLongerForVotersThatAreAlive(t *testing.T) {
 	}
 }
 
+// Host 12 is gone, and three hosts abstain for their silent agents just as time runs out. The quorum does not need them.
 func TestAbstentionsDoNotPutOffATally(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "KH4c", notSavedYet)
-	abstainAsTimeRunsOut(t, (*world).wantSaved)
-}
-
-func TestAbstentionsDoNotPutOffATallyButForItsKeeping(t *testing.T) {
-	tooltest.Slow(t)
-	abstainAsTimeRunsOut(t, (*world).wantCertified)
-}
-
-// Host 12 is gone, and three hosts abstain for their silent agents just as time runs out. The quorum does not need them.
-func abstainAsTimeRunsOut(t *testing.T, await ending) {
 	w := newWorld(t, 13)
 	w.Hosts[12].Crash()
 	w.choose = func(agent manifest.AgentID) int {
@@ -368,7 +331,7 @@ func abstainAsTimeRunsOut(t *testing.T, await ending) {
 	for i := range 3 {
 		w.Link(0, core.HostID(9+i)).Delay = time.Duration(10+50*i) * time.Millisecond
 	}
-	await(w, slot, 1920*time.Millisecond)
+	w.want(round.Saved, slot, 1920*time.Millisecond, 0)
 }
 
 // The first quorum has two far hosts in it, since three near ones think. The deciding vote comes at 1.33 s.
@@ -394,6 +357,7 @@ func TestNearVotersThatWereSlowShortenTheGuessOfTheNextStep(t *testing.T) {
 }
 
 func TestPausedOpenerCutsNoLaterVoteShort(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 10)
 	w.delayLinks(40 * time.Millisecond)
 	w.tap = func(host core.HostID, call *quorum.Call) bool {
@@ -412,5 +376,25 @@ func TestPausedOpenerCutsNoLaterVoteShort(t *testing.T) {
 	w.voteYes(slot)
 	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes {
 		t.Errorf("it is inconclusive: %s", result.Reason)
+	}
+}
+
+// Only floods bring replies, and a voter that was there last time is gone. The later steps then take half as long again as any before.
+func TestWaitForBallotsLeavesFloodedStepsTimeToMissABeat(t *testing.T) {
+	w := newWorld(t, 10)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
+	w.delayLinks(150 * time.Millisecond)
+	for voter := range core.HostID(10) {
+		w.loseRoutedReplies(voter)
+	}
+	for range 3 {
+		w.want(round.Saved, w.propose(0), period, 0)
+	}
+	w.stall(9, 2*period)
+	slot := w.propose(0)
+	w.Run(period / 3)
+	w.delayLinks(232 * time.Millisecond)
+	if result := w.want(round.Saved, slot, period, 0); result.Late {
+		t.Error("the round is late")
 	}
 }

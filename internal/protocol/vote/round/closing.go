@@ -50,8 +50,6 @@ type closing struct {
 	last *quorum.Call
 
 	attendance attendance
-	// crowd is the most authorities, beyond a few, that have been behind together with this slot.
-	crowd int
 	// notified is the last turn whose closer was told of the slot.
 	notified uint64
 	// Notices have gone unanswered since notifiedAt. After a deadline of that the slot gives way to others, at gaveWayAt.

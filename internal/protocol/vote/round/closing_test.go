@@ -188,7 +188,7 @@ func (l urgentChecks) Work(urgency core.Urgency, compute, done func()) {
 	l.Loop.Work(urgency, func() {
 		before := *l.all
 		compute()
-		if urgency == core.Urgent {
+		if urgency == core.Urgent || urgency == core.Leading {
 			*l.urgent += *l.all - before
 		}
 	}, done)
@@ -290,7 +290,7 @@ func TestCallsThatComeAfterTheirDeadlineAreDroppedUnchecked(t *testing.T) {
 	m := r.motion("open")
 	value := r.tally(m, r.ballots(m, 0, 2, 3))
 	r.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View == 0 }
-	r.world.Hosts[1].Overload = time.Millisecond
+	r.world.Hosts[1].Node.Env.LoadUntil[core.Strained] = time.Hour
 	r.world.Hosts[1].Node.Env.Ports[core.PortRound] = func(core.Packet) {}
 	r.Run(period)
 	replies := append(r.ask(&quorum.Call{Kind: quorum.CallMotion, Value: value}, 1), r.ask(&quorum.Call{Kind: quorum.CallEndorse, Value: value}, 1)...)

@@ -96,26 +96,18 @@ func TestVoterThatMissedAStartGetsItAroundARelayThatDropsItsQuestions(t *testing
 	}
 }
 
-func TestCloseVoteThatFloodsCarryEndsWithTheirWave(t *testing.T) {
-	tooltest.ExpectFailure(t, "KH4c", "it counts 12 hosts; late: true")
-	voteCloselyByFloods(t, (*world).wantSaved)
-}
-
-func TestCloseVoteThatFloodsCarryEndsWithTheirWaveButForItsKeeping(t *testing.T) {
-	voteCloselyByFloods(t, (*world).wantCertified)
-}
-
 // A step takes 0.4 s. An attack begins that leaves only floods, and cuts off four voters who could have decided.
-func voteCloselyByFloods(t *testing.T, await ending) {
-	w := newWorld(t, 16)
-	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/6)] }
+func TestCloseVoteThatFloodsCarryCountsTheirWaveAndEndsInTime(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, 17)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/7)] }
 	w.delayLinks(190 * time.Millisecond)
 	w.want(round.Saved, w.propose(0), period, 0)
-	for voter := range core.HostID(16) {
+	for voter := range core.HostID(17) {
 		w.loseRoutedReplies(voter)
 	}
-	w.Partition(12, 13, 14, 15)
-	if result := await(w, w.propose(0), 3*period); result.Late || result.Count.Members.Count() != 12 {
+	w.Partition(13, 14, 15, 16)
+	if result := w.want(round.Saved, w.propose(0), period, 0); result.Late || result.Count.Members.Count() != 13 {
 		t.Errorf("it counts %d hosts; late: %v", result.Count.Members.Count(), result.Late)
 	}
 }

@@ -248,8 +248,9 @@ func TestClaimIsRepeatedOnlyWhileItIsUnanswered(t *testing.T) {
 		prepare  func(*world)
 		repeated bool
 	}{
-		"answered":   {func(*world) {}, false},
-		"unanswered": {func(w *world) { w.Hosts[2].Crash() }, true},
+		"answered":                    {func(*world) {}, false},
+		"unanswered":                  {func(w *world) { w.Hosts[0].Crash() }, true},
+		"answered by the acting host": {func(w *world) { w.Hosts[2].Crash() }, false},
 	} {
 		w, claims := worldWithOpeners(t, 0, 1, 2), 0
 		c.prepare(w)

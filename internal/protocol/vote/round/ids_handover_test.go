@@ -8,10 +8,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The old voters have cast their ballots when the new ones take over, and would still endorse the tally.
 func TestNewVotersLeaveAnIDToTheOldTermsOpenRoundUntilThatFails(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct{ rival, restart bool }{
 		"plain": {}, "behind a rival": {rival: true}, "behind a rival, after a blackout": {true, true},
 	} {
@@ -60,6 +62,7 @@ func TestNewVotersLeaveAnIDToTheOldTermsOpenRoundUntilThatFails(t *testing.T) {
 
 // The first voters are cut off with an open round. Only the second can show it to the third.
 func TestIDOfAnOpenRoundStaysTakenThroughTwoHandovers(t *testing.T) {
+	tooltest.Slow(t)
 	t.Run("plain", func(t *testing.T) { moveTwiceBesideAnOpenRound(t, false) })
 	t.Run("behind a rival", func(t *testing.T) { moveTwiceBesideAnOpenRound(t, true) })
 }

@@ -12,7 +12,9 @@ import (
 )
 
 // A quorum's locks are enough to reach a tally's record again, unless the survivors restart and are too few to be each other's referees.
-// Where that can happen, nobody calls the tally saved until its record is on the disk of some voter of every quorum.
+// That can happen among 3f+1 hosts. There nobody calls the tally saved until its record is on the disk of some voter of every quorum.
+
+func needsKeeping(a tally.Agreement) bool { return !agreement.EveryQuorumReferees(len(a.Members)) }
 
 // keeping is a slot's record before it is called saved.
 type keeping struct {
@@ -25,13 +27,16 @@ type keeping struct {
 // publish is step 4, for the opener and for closers.
 func (sl *slot) publish(from quorum.Caller, record *tally.Record) {
 	tell := func() {
+		if o := sl.opening; o != nil && o.signed && record.View == 0 && !sl.gone {
+			sl.auth.lately.noteSteps(sl.env.Now() - o.signedAt)
+		}
 		sl.auth.decide(record)
 		from.Announce(quorum.OutcomeCall(record))
 		if record.Saved() { // After a blackout the others can then copy it, and need not close the slot.
 			sl.env.Disk.Sync(func(error) {})
 		}
 	}
-	if sl.gone || !record.Saved() || agreement.EveryQuorumReferees(sl.Agreement) {
+	if sl.gone || !record.Saved() || !needsKeeping(sl.Agreement) {
 		tell()
 		return
 	}
@@ -45,7 +50,7 @@ func (sl *slot) publish(from quorum.Caller, record *tally.Record) {
 		})
 	}
 	k.asking.Relax()
-	from.Prolong()
+	from.Prolong(0)
 	k.asking.Caller = from
 	call := quorum.OutcomeCall(record)
 	call.Kind = quorum.CallKeep

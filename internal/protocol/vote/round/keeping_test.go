@@ -23,15 +23,20 @@ func TestTallyThatOneHostHasCalledSavedOutlastsThatHostAndABlackout(t *testing.T
 	}
 }
 
-func TestSavedTallyOutlastsAThirdOfManyVotersOfUnevenWeight(t *testing.T) {
-	tooltest.Slow(t)
-	body := sim.Layout(complete(17))
-	for _, host := range []int{0, 15, 16} {
+// unevenWorld gives some hosts a second agent.
+func unevenWorld(t *testing.T, voters int, heavy ...int) *world {
+	body := sim.Layout(complete(voters))
+	for _, host := range heavy {
 		second := body.Agents[host]
 		second.Name += "-2"
 		body.Authorities[0].Voters, body.Agents = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents))), append(body.Agents, second)
 	}
-	outlast(worldOf(t, sim.Options{Body: body}), false)
+	return worldOf(t, sim.Options{Body: body})
+}
+
+func TestSavedTallyOutlastsAThirdOfManyVotersOfUnevenWeight(t *testing.T) {
+	tooltest.Slow(t)
+	outlast(unevenWorld(t, 17, 0, 15, 16), false)
 }
 
 // outlast lets only the first host to say saved hear the outcome. That dies at once, with as many others as may, and all the rest lose power.
@@ -91,6 +96,24 @@ func TestSavedTallyIsFoundAgainBehindManySlotsThatCannotClose(t *testing.T) {
 	w.want(round.Saved, slot, time.Minute)
 }
 
+func TestOnlyTheNearestThirdIsAskedToKeepARecordUnlessSomeAreSilent(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, 16)
+	w.want(round.Saved, w.propose(0), period)
+	for _, silent := range []int{0, 3} {
+		asked := map[core.HostID]bool{}
+		w.tap = func(host core.HostID, c *quorum.Call) bool {
+			if c.Kind == quorum.CallKeep {
+				asked[host] = true
+			}
+			return c.Kind != quorum.CallKeep || int(host) > silent
+		}
+		if late := w.want(round.Saved, w.propose(0), period).Late; late || (len(asked) < 8) != (silent == 0) {
+			t.Errorf("with %d silent, %d were asked; late: %v", silent, len(asked), late)
+		}
+	}
+}
+
 func TestFalseRecordThatAVoterKeepsIsNeverCalledSaved(t *testing.T) {
 	r := newWorld(t, 4).rogue()
 	lock := r.invent(r.motion("invented"))
@@ -100,46 +123,22 @@ func TestFalseRecordThatAVoterKeepsIsNeverCalledSaved(t *testing.T) {
 	r.want(round.Failed, r.Slot.Number, 5*period)
 }
 
-// notSavedYet is the symptom of a round whose last trip comes too late.
-const notSavedYet = "want it certified as saved"
-
-// An ending waits for the point at which a story takes its round to be over.
-type ending func(w *world, slot uint64, within time.Duration) round.Result
-
-// wantSaved waits until the opener tells its clients that a tally is saved.
-func (w *world) wantSaved(slot uint64, within time.Duration) round.Result {
-	w.t.Helper()
-	return w.want(round.Saved, slot, within, 0)
-}
-
-// wantCertified waits until the opener has made a tally's record, and then until it is saved. Late is that of the first.
-func (w *world) wantCertified(slot uint64, within time.Duration) round.Result {
-	w.t.Helper()
-	if !w.RunUntil(within, func() bool { return w.Hosts[0].Disk.Get("kept-records", core.RowKey(0, slot)) != nil }) {
-		w.t.Fatalf("the opener has no record of slot %d", slot)
-	}
-	made := sim.Epoch.Add(w.Now())
-	result := w.want(round.Saved, slot, period/4, 0)
-	result.Late = made.After(result.Deadline)
-	return result
-}
-
-// lateOnLongPaths reports whether a round is late whose trips take 0.6 s each.
-func lateOnLongPaths(t *testing.T, voters int) bool {
-	w := newWorld(t, voters)
+// wantThreeTrips opens a round whose trips take 0.6 s each.
+func (w *world) wantThreeTrips() {
 	w.delayLinks(300 * time.Millisecond)
-	return w.want(round.Saved, w.propose(0), 2*period, 0).Late
+	if w.want(round.Saved, w.propose(0), 2*period, 0).Late {
+		w.t.Error("it is late")
+	}
 }
 
-func TestRoundOfFiveVotersTakesThreeTrips(t *testing.T) {
-	if lateOnLongPaths(t, 5) {
-		t.Error("it is late")
-	}
+func TestRoundOfFiveVotersTakesThreeTrips(t *testing.T) { newWorld(t, 5).wantThreeTrips() }
+
+func TestRoundOfVotersOfUnevenWeightTakesThreeTrips(t *testing.T) {
+	unevenWorld(t, 5, 0, 1).wantThreeTrips()
+	unevenWorld(t, 6, 0, 4, 5).wantThreeTrips()
 }
 
 func TestRoundOfFourVotersTakesThreeTrips(t *testing.T) {
 	tooltest.ExpectFailure(t, "KH4c", "it is late")
-	if lateOnLongPaths(t, 4) {
-		t.Error("it is late")
-	}
+	newWorld(t, 4).wantThreeTrips()
 }

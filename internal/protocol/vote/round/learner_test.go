@@ -10,8 +10,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// timeToLearn returns how long a voter took to tell a round's outcome, once the record had reached it.
-func timeToLearn(t *testing.T, besideAnother bool, linkDelay time.Duration) time.Duration {
+// timeToLearn returns how long a voter took to tell a round's outcome, once the record had reached it. Another round opens so much later, unless that is negative.
+func timeToLearn(t *testing.T, anotherAfter, linkDelay time.Duration) time.Duration {
 	body := sim.Layout("a-b b-c c-d d-e e-f f-g")
 	other := body.Authorities[0]
 	other.Name = "other"
@@ -24,7 +24,8 @@ func timeToLearn(t *testing.T, besideAnother bool, linkDelay time.Duration) time
 		return call.Slot.Authority == 0 || call.Kind == quorum.CallMotion // The other round never ends.
 	}
 	slot := w.propose(0)
-	if besideAnother {
+	if anotherAfter >= 0 {
+		w.Run(anotherAfter)
 		w.Hosts[0].Do(func(n *node.Node) {
 			if _, err := n.Rounds.Propose(1, question("other")); err != nil {
 				t.Fatal(err)
@@ -41,12 +42,19 @@ func timeToLearn(t *testing.T, besideAnother bool, linkDelay time.Duration) time
 
 func TestARecordWaitsOnlyForRoundsThatOpenedWithItAndNotForLong(t *testing.T) {
 	const prompt = 5 * time.Millisecond
-	if waited := timeToLearn(t, false, time.Millisecond); waited > prompt {
+	if waited := timeToLearn(t, -1, time.Millisecond); waited > prompt {
 		t.Errorf("with no other round the record waited %v", waited)
 	}
 	for linkDelay, want := range map[time.Duration]time.Duration{time.Millisecond: period / 20, period / 60: period / 8} {
-		if waited := timeToLearn(t, true, linkDelay); waited < want || waited > want+prompt {
+		if waited := timeToLearn(t, 0, linkDelay); waited < want || waited > want+prompt {
 			t.Errorf("beside a round that never ends, on links of %v, the record waited %v", linkDelay, waited)
 		}
+	}
+}
+
+// The round takes about 1 s, and the other opens 0.15 s after it.
+func TestRecordOfASlowRoundWaitsForRoundsThatOpenedFurtherFromIt(t *testing.T) {
+	if waited := timeToLearn(t, 150*time.Millisecond, period/60); waited < period/8 || waited > period/7 {
+		t.Errorf("the record waited %v", waited)
 	}
 }

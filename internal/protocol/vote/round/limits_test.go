@@ -14,10 +14,11 @@ import (
 
 // Each story reports whether the hosts did what one would wish. With its fault that is an expected failure, and without it a control.
 func TestKnownIssuesOfRoundsAndTerms(t *testing.T) {
+	tooltest.Slow(t)
 	for bug, story := range map[string]func(t *testing.T, fault bool) bool{
 		"FR3": outsiderReadsATallyOfAWait, "PA2": orderStaysInForceInAQueue, "KW13": overrideLeavesOneTermSaving,
 		"KH2": oldTermVotesOnAfterAStart, "KH3": termEndsAfterItsRound, "KL4": slotIsSavedAsAPartitionHeals,
-		"XC2": roundOutlastsARotation, "KS3": culpritIsNotCounted, "K13": tallyOutlastsOldDisks, "K16": endorsedTallyHasItsWinner,
+		"XC2": roundOutlastsARotation, "K13": tallyOutlastsOldDisks, "K16": endorsedTallyHasItsWinner,
 		"K29": idIsSavedBesideADeadVoter, "K32": slotTakesARoundInItsTime, "K33": voterVotesOnInAWait, "K34": voterKnowsByTheDeadline,
 		"K35": roundPassesASilentRelay, "K36": hostIsInformedWhileMostAreDown, "K27": actingHostGetsItsSlot, "PS4": handoverLosesNoRound,
 	} {
@@ -151,18 +152,6 @@ func roundOutlastsARotation(t *testing.T, fault bool) bool {
 	return w.known(0, slot).State == round.Saved
 }
 
-// The fault is that the proof has only just come.
-func culpritIsNotCounted(t *testing.T, fault bool) bool {
-	body := sim.Layout(complete(4))
-	body.Authorities[0].Deadline = time.Minute
-	r := worldOf(t, sim.Options{Body: body}).rogue()
-	m := r.motion("shed")
-	r.Run(period / 10)
-	r.convict(3)
-	r.Run(either(fault, 0, 2*time.Second))
-	return len(r.endorsements(r.tally(m, append(r.ballots(m, 1, 2), r.ballotOf(3, r.Agreement, m.Hash))), 1, 2)) == 0
-}
-
 // Host 4 misses a tally. Host 0 denies it, host 1 is restored, and host 3 is cut off. The fault is that host 2 is restored too.
 func tallyOutlastsOldDisks(t *testing.T, fault bool) bool {
 	w := newWorld(t, 5)
@@ -250,7 +239,7 @@ func actingHostGetsItsSlot(t *testing.T, fault bool) bool {
 	w := worldWithOpeners(t, 0, 1)
 	w.want(round.Saved, w.propose(0), period, 0)
 	if w.nextSlot(); fault {
-		w.Hosts[1].Do(func(n *node.Node) { n.Rounds.ClaimNext(0) })
+		w.Hosts[1].Do(func(n *node.Node) { n.Rounds.ClaimNext(0, "refused") })
 	}
 	return w.savesIn(0) != 0
 }

@@ -45,7 +45,7 @@ func slotsPolledAtOnce(t *testing.T, authorities int) (most int) {
 
 func TestBacklogThatDoesNotCloseIsTakenUpAFewSlotsAtATime(t *testing.T) {
 	tooltest.Slow(t)
-	if alone, crowded := slotsPolledAtOnce(t, 1), slotsPolledAtOnce(t, 15); alone < 2 || alone > 4 || crowded != 1 {
+	if alone, crowded := slotsPolledAtOnce(t, 1), slotsPolledAtOnce(t, 15); alone != 1 || crowded != 1 {
 		t.Errorf("closers took %d slots at once, and %d on hosts with 15 authorities", alone, crowded)
 	}
 }

@@ -180,6 +180,7 @@ func TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued(t *t
 
 // The former voters fall silent as term 2 begins, so its hosts never get the last ids. Term 3 would lack no more than term 2 does.
 func TestTermWithTheSameHostsWaitsForNoIDs(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallStop }

@@ -342,9 +342,9 @@ func TestSlotsCloseWhenEachStepTakesHalfADeadline(t *testing.T) {
 	}
 }
 
-// Host 0 holds 3 of 7 agents, and makes a quorum with hosts 2 and 3, which hold under a third. Those two lose their disks
-// here, which shows host 0 what it would see if they lied.
-func TestHeavyVoterThatLostItsDiskNeverFailsASavedRound(t *testing.T) {
+// Host 0 holds 3 of 7 agents, and makes a quorum with hosts 2 and 3. Host 2 loses
+// its disk too, which shows host 0 what it would see if that one lied. Host 3 is cut off at first.
+func TestHeavyVoterThatLostItsDiskBesideOneLiarFindsItsSavedRound(t *testing.T) {
 	body := sim.Layout(complete(4))
 	for i, host := range []core.HostID{0, 0, 1} {
 		body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents)))
@@ -355,7 +355,8 @@ func TestHeavyVoterThatLostItsDiskNeverFailsASavedRound(t *testing.T) {
 	slot := w.propose(0)
 	w.want(round.Saved, slot, period/2, 0)
 	w.Run(period / 20)
-	for _, host := range []int{0, 2, 3} {
+	w.Partition(3)
+	for _, host := range []int{0, 2} {
 		w.restart(host, sim.NewDisk())
 	}
 	w.tap = nil
@@ -363,8 +364,8 @@ func TestHeavyVoterThatLostItsDiskNeverFailsASavedRound(t *testing.T) {
 	if result := w.known(1, slot); result.State != round.Overdue {
 		t.Errorf("with no sure witness of the lock, host 1 says %v", result.State)
 	}
-	w.dated = true
-	w.want(round.Saved, w.propose(0), period)
+	w.Heal()
+	w.want(round.Saved, slot, 10*period, 1)
 }
 
 func TestReaderAsksAgainForARecordWhoseFirstPageWasLost(t *testing.T) {

@@ -31,6 +31,8 @@ func (s *Service) pendingResult(p *pending) Result {
 	if p.gaveUp {
 		r.State, r.Learned = Failed, r.Deadline
 		r.Reason, _ = p.cause.Tally.Failure()
+	} else if refusal := s.whyUnendorsed(p); refusal != nil {
+		r.Reason = refusal.Refusal + "; " + r.Reason
 	}
 	return r
 }

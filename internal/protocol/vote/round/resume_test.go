@@ -38,6 +38,7 @@ func TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead(t *testing.T)
 }
 
 func TestVoterDoesWithoutRefereesOnlyIfEachOfItsStartsWasVouchedFor(t *testing.T) {
+	tooltest.Slow(t)
 	for name, mishap := range map[string]func(*world, *sim.Host, *sim.Disk){
 		"":             func(*world, *sim.Host, *sim.Disk) {},
 		"a power cut":  func(_ *world, h *sim.Host, _ *sim.Disk) { h.Boot++ },
@@ -101,6 +102,7 @@ func TestTermOfFourVotesOnWhenAStoppedVoterStartsWithAManifest(t *testing.T) {
 }
 
 func TestRestartOnAMachineThatStaysOnStopsNoVotingAtAHandover(t *testing.T) {
+	tooltest.Slow(t)
 	restartWhileAHandoverWaits(poweredWorld(t, 4))
 	for _, voters := range []int{4, 7, 10, 13} {
 		startWithAManifest(poweredWorld(t, voters), false, 5*period)

@@ -12,7 +12,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // rogue drives a round by hand, with host 0's keys.
@@ -219,32 +218,6 @@ func TestBadShareIsFoundWithoutCostingTheRound(t *testing.T) {
 				t.Error("the opener still tries the forger's shares")
 			}
 		})
-	}
-}
-
-func TestOnlyProofsFromBeforeTheOpeningStopATally(t *testing.T) {
-	for before, endorsements := range map[bool]int{false: 2, true: 0} {
-		w := worldOf(t, sim.Options{Body: sim.Layout(complete(4))})
-		w.guilty[3] = true
-		culprit := w.Hosts[3].Node.Env
-		ballot := func(r *rogue, motion keys.Hash) *tally.Ballot {
-			b := r.NewBallot(culprit.Signer, 3, &tally.Motion{Hash: motion}, []int{yes})
-			b.Sign(culprit.Sign)
-			return b
-		}
-		r := w.rogue()
-		proof, _ := tally.Conflict(&ballot(r, keys.Hash{1}).Statement, &ballot(r, keys.Hash{2}).Statement)
-		m := r.motion("open")
-		w.Run(10 * time.Millisecond)
-		w.Hosts[1].Do(func(n *node.Node) { n.Env.Standing.Report(proof) })
-		w.wantQuarantined(3)
-		if before {
-			r = w.rogue()
-			m = r.motion("open")
-		}
-		if got := r.endorsements(r.tally(m, append(r.ballots(m, 1, 2), ballot(r, m.Hash))), 1, 2); len(got) != endorsements {
-			t.Errorf("with a proof from before the opening (%t), got %d endorsements", before, len(got))
-		}
 	}
 }
 

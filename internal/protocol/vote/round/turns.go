@@ -11,7 +11,7 @@ type openRounds struct{ a *authority }
 
 func (o openRounds) In(number uint64) (open standby.Round) {
 	if sl := o.a.slots[number]; sl != nil {
-		open.Cause, open.Seen = &sl.cause, sl.seen
+		open.Cause, open.Seen, open.Endorsed = &sl.cause, sl.seen, sl.Lock != nil
 		if sl.opening != nil {
 			open.Own, open.Refusals = true, sl.opening.refusals
 		}
@@ -36,13 +36,14 @@ func (s *Service) watchTurns() {
 	s.Results.Watch(func(r Result) {
 		if a := s.authorities[r.Authority]; a != nil {
 			a.rota.NoteResult(&r)
-			a.lately.silent = a.lately.silent || r.State == Saved && r.Count.Silent > 0
 		}
 	})
 }
 
 // ClaimNext is standby.Rota.ClaimNext.
-func (s *Service) ClaimNext(id manifest.AuthorityID) { s.authorities[id].rota.ClaimNext() }
+func (s *Service) ClaimNext(id manifest.AuthorityID, question string) {
+	s.authorities[id].rota.ClaimNext(question)
+}
 
 // Release is standby.Rota.Release.
 func (s *Service) Release(id manifest.AuthorityID) {

@@ -144,6 +144,7 @@ func TestFormerQuorumMakesNoOrderWhereTheHandoverIsNotSeen(t *testing.T) {
 
 // Hosts 2 and 3 stay in the electorate. Host 3 has not heard that the handover ended, and commits to the round of a thief who holds hosts 0 to 2.
 func TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder(t *testing.T) {
+	tooltest.Slow(t)
 	w := handedOverWithoutHost3(t, 2, 3, 4, 5)
 	r, th := w.rogue(), w.thief()
 	th.envs[0] = r.env

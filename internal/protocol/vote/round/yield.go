@@ -1,37 +1,24 @@
 package round
 
 import (
-	"math/rand/v2"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
-const (
-	// longestYield is how long an overdue slot waits for other rounds. It leaves time to close within 5 s, even past a dead closer.
-	longestYield = 3 * time.Second
-	// Where time is tight, the slots that a whole period has left are taken up one by one within longestSpread.
-	// With the yield, that leaves time to close within 15 s. Those of up to fewBehind authorities need no spreading.
-	longestSpread, fewBehind = 8 * time.Second, 2
-)
+// longestYield is how long an overdue slot waits for other rounds. It leaves time to close within 5 s, even past a dead closer.
+const longestYield = 3 * time.Second
 
 // hasWaited puts the present slot first: while rounds are in flight, a slot that has only just become overdue waits.
+// One that was long overdue when this host was told of it does not, or each closer that is told would let its turn go by.
 func (sl *slot) hasWaited() bool {
-	waited := sl.env.Now() - sl.closing.leftAt - sl.spread()
-	return sl.recordDueIn() <= 0 && waited >= 0 && (!sl.votingNow() || waited >= sl.yield())
-}
-
-// tight reports whether closers could make open rounds miss. A host that leaves slots out has made room for them.
-func (s *Service) tight() bool { return s.budget.Tight() && !s.env.ShortOfCPU() }
-
-// spread returns how long a slot lets other authorities' go first. Every host draws the same lot.
-func (sl *slot) spread() time.Duration {
-	if !sl.auth.tight() {
-		return 0
+	lateBy := sl.env.Wall().Sub(sl.cause.Motion.Opened) - sl.Deadline
+	if lateBy > 3*longestYield && sl.voting.followed == nil && sl.opening == nil && !sl.reloaded {
+		return true
 	}
-	lot := rand.New(rand.NewPCG(sl.Slot.Number, uint64(sl.auth.id))).Float64()
-	sl.closing.crowd = max(sl.closing.crowd, sl.auth.authoritiesBehind()-fewBehind)
-	return time.Duration(lot * float64(sl.closing.crowd) / float64(len(sl.auth.authorities)) * float64(longestSpread))
+	waited := sl.env.Now() - sl.closing.leftAt
+	return sl.recordDueIn() <= 0 && waited >= 0 && (!sl.votingNow() || waited >= sl.yield() || sl.isSpoiled())
 }
 
 func (s *Service) authoritiesBehind() (count int) {
@@ -61,7 +48,7 @@ func (sl *slot) yield() time.Duration {
 	if 2*sl.auth.authoritiesBehind() > len(sl.auth.authorities) {
 		return min(quorum.Pace(sl.Agreement)*3/2, longestYield)
 	}
-	if sl.auth.tight() { // Rounds that will be saved are then in their last step.
+	if sl.env.Load() == core.Strained { // Rounds that will be saved are then in their last step.
 		return quorum.Pace(sl.Agreement) * 2 / 3
 	}
 	return quorum.Pace(sl.Agreement) / 6

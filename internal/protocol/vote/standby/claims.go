@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
@@ -25,9 +25,12 @@ func (r *Rota) mayRepeat() bool {
 }
 
 // claim floods the slots that this host wants, and those that it yields.
-func (r *Rota) claim(slots []uint64) {
+func (r *Rota) claim(slots []uint64) { r.claimIn(r.gatherer.NeedsMesh(r.id), slots) }
+
+// claimIn keeps a claim to the authority's region, unless it is to go wide. One that is repeated does: the region may be cut.
+func (r *Rota) claimIn(wide bool, slots []uint64) {
 	r.untold = nil
-	r.tell(r.gatherer.Scope(route.SetOf(r.terms.Concerned(r.terms.At(r.terms.Present()))), false), slots)
+	r.tell(r.gatherer.Course(r.id, route.SetOf(r.terms.Concerned(r.terms.At(r.terms.Present()))), wide), slots)
 }
 
 // extend is claim for slots that add to those held. Voters go by the best claim alone, and all the hosts of a failing authority claim
@@ -53,8 +56,8 @@ func (r *Rota) votersLackClaim() bool {
 }
 
 // nearOpeners returns the hosts on and around the ways to the other openers, and one that a claim has just come by.
-func (r *Rota) nearOpeners(came core.Path) (near wire.Bits) {
-	near = route.SetOf(came)
+func (r *Rota) nearOpeners(came core.Path) block.Course {
+	near := route.SetOf(came)
 	for _, opener := range r.terms.Openers() {
 		for _, host := range r.env.Routes.Path(opener) {
 			near.Add(int(host))
@@ -69,17 +72,17 @@ func (r *Rota) nearOpeners(came core.Path) (near wire.Bits) {
 			}
 		}
 	}
-	return near
+	return block.Course{Scope: near}
 }
 
-func (r *Rota) tell(scope wire.Bits, slots []uint64) {
+func (r *Rota) tell(course block.Course, slots []uint64) {
 	self := r.env.Self
 	c := Claim{Authority: r.id, Incarnation: r.env.Incarnation, Serial: r.claims[self].Serial + 1, Slots: slots}
 	c.Yields = r.yields(slots)
 	c.Grant = r.grant(c.Yields)
 	r.env.Log.Debug("slots are claimed", "authority", r.terms.Spec().Name, "slots", slots, "yields", c.Yields)
 	// A claim that the others were not told would start a contest, unless this host needs none of them for a round.
-	sent := r.env.Net.Flood(scope, core.PortClaim, core.ClassRound, c.Encode())
+	sent := r.env.Net.Cast(course, core.PortClaim, core.ClassRound, c.Encode())
 	r.yielded = r.lastYielded(r.terms.Present())
 	if sent || len(slots) == 0 || r.isOnlyVoter() {
 		r.noteClaim(self, c)
@@ -152,7 +155,7 @@ func (r *Rota) OnClaim(p core.Packet, c Claim) {
 	asksAgain := slices.Contains(c.Slots, present) && slices.Contains(yields, present) && r.answeredIn != present
 	if asksAgain && !c.addsAfter(present, known) {
 		r.answeredIn = present
-		r.claim(own.Slots)
+		r.claimIn(true, own.Slots)
 	} else if slices.ContainsFunc(yields, func(number uint64) bool { return !slices.Contains(own.Yields, number) }) {
 		r.tell(r.nearOpeners(p.Path), own.Slots) // No voter goes by a yield.
 	}
@@ -163,10 +166,19 @@ func (r *Rota) OnClaim(p core.Packet, c Claim) {
 func (r *Rota) repeatClaim() {
 	r.repeater = nil
 	own, next := r.claims[r.env.Self], r.terms.Present()+1
-	if unanswered := slices.Contains(own.Slots, next) && !r.allAnswered(next); r.votersLackClaim() || unanswered && r.mayRepeat() {
+	switch {
+	case r.votersLackClaim():
 		r.claim(own.Slots)
+	case slices.Contains(own.Slots, next) && r.needsAnswer(next) && r.mayRepeat():
+		r.claimIn(r.awaitsLiveHost(next), own.Slots)
 	}
 	r.repeatClaimSoon()
+}
+
+// needsAnswer reports whether this host could open a slot that it has claimed but for some host's silence.
+func (r *Rota) needsAnswer(number uint64) bool {
+	holder, _ := r.claims.Holder(r.order(number), number)
+	return holder == r.env.Self && !r.Unopposed(number)
 }
 
 func (r *Rota) repeatClaimSoon() {
@@ -188,6 +200,13 @@ func (r *Rota) answered(host core.HostID, number uint64) bool {
 
 func (r *Rota) allAnswered(number uint64) bool {
 	return !slices.ContainsFunc(r.order(number), func(host core.HostID) bool { return host != r.env.Self && !r.answered(host, number) })
+}
+
+// awaitsLiveHost reports whether an answer is missing from a host that is not known to be down.
+func (r *Rota) awaitsLiveHost(number uint64) bool {
+	return slices.ContainsFunc(r.order(number), func(host core.HostID) bool {
+		return host != r.env.Self && !r.answered(host, number) && !r.env.Outages.CutOff(host)
+	})
 }
 
 // Unopposed reports whether no other honest host can be opening a slot unheard. While rounds find their quorums, only
@@ -271,9 +290,10 @@ func (r *Rota) AskToYield(number uint64, now time.Time) time.Duration {
 		wait += crossing
 	}
 	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing && (r.lastAsked.IsZero() || r.mayRepeat()) {
+		wide := r.gatherer.NeedsMesh(r.id) || !r.lastAsked.IsZero() && r.awaitsLiveHost(number)
 		r.lastAsked = now
 		later := slices.DeleteFunc(slices.Clone(r.claims[r.env.Self].Slots), func(held uint64) bool { return held <= number })
-		r.claim(append([]uint64{number}, later...))
+		r.claimIn(wide, append([]uint64{number}, later...))
 	}
 	return wait
 }

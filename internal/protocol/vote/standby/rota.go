@@ -31,6 +31,8 @@ type Round struct {
 	// Own is set if this incarnation opened it. Refusals then holds the voters' reasons.
 	Own      bool
 	Refusals map[int]string
+	// Endorsed is set once this host holds a lock.
+	Endorsed bool
 }
 
 // Rounds shows a rota the authority's open slots.
@@ -60,6 +62,8 @@ type Rota struct {
 	waiting bool
 	// named is the last slot for which a proposal here has waited by name.
 	named uint64
+	// claimedFor is the id of a refused question, while this host's claims are only for that.
+	claimedFor string
 	// yielded is the last slot that this host has yielded, among those that its claim no longer lists.
 	yielded uint64
 	// answeredIn is the last slot in which this host has answered a claim on that same slot.
@@ -158,13 +162,15 @@ func (r *Rota) owns(number uint64) bool {
 }
 
 // foundNoQuorum reports whether a round, which may be nil, is newer than the last saved one and will have had its time to gather
-// ballots when a given slot begins, and has no tally. One with a tally is only slow.
+// ballots when a given slot begins, and has no tally. One with a tally is only slow. But a host that is taking over must have its
+// own endorsed, since ballots that leak past a dropper can make a tally at the last moment.
 func (r *Rota) foundNoQuorum(m *tally.Motion, number uint64) bool {
 	if m == nil || r.saved == nil || m.Slot.Number <= r.saved.Slot.Number {
 		return false
 	}
-	cause := r.rounds.In(m.Slot.Number).Cause
-	return r.terms.Spec().SlotStart(number).Sub(m.Opened) > r.terms.Spec().Deadline*3/4 && (cause == nil || !cause.Saved())
+	open := r.rounds.In(m.Slot.Number)
+	tallied := open.Cause != nil && open.Cause.Saved() && (!open.Own || open.Endorsed || r.savedLast())
+	return r.terms.Spec().SlotStart(number).Sub(m.Opened) > r.terms.Spec().Deadline*3/4 && !tallied
 }
 
 // savedLast reports whether this host saved the last round. It may ask for a slot even while another is acting, since that one may be stalling.
@@ -191,7 +197,7 @@ func (r *Rota) NotMyTurn(number uint64) string {
 // slots up to this host's own. The latter needs no claim while this host has the authority to itself.
 func (r *Rota) AwaitTurn(wanted uint64) {
 	present, first := r.terms.Present(), FirstClaimable(r.terms.Spec(), r.env.Wall())
-	r.waiting, r.named = true, max(r.named, wanted)
+	r.waiting, r.named, r.claimedFor = true, max(r.named, wanted), ""
 	if wanted == 0 && r.Acting(present) == r.env.Self && r.NotMyTurn(present) == "" && r.NotMyTurn(present+1) == "" && len(r.claims[r.env.Self].Slots) == 0 {
 		return
 	}
@@ -234,12 +240,15 @@ func (r *Rota) giveBackAfter(last uint64) {
 
 // ClaimNext claims the next slot that can be claimed, for a proposer that was refused the present one and may come again.
 // One that has just had its turn must come again first. It may be handing over, and its claim would then keep a slot empty.
-func (r *Rota) ClaimNext() {
+func (r *Rota) ClaimNext(question string) {
 	if r.savedIn+1 == r.terms.Present() {
 		return
 	}
+	alone := !r.waiting && (r.named <= r.terms.Present() || r.claimedFor == question)
 	r.AwaitTurn(FirstClaimable(r.terms.Spec(), r.env.Wall()))
-	r.waiting = false
+	if r.waiting = false; alone {
+		r.claimedFor = question
+	}
 }
 
 // Release gives back the slots that this host has claimed ahead. Call it when no proposal waits any longer.
@@ -263,6 +272,9 @@ func (r *Rota) NoteResult(result *history.Result) {
 	self := r.env.Self
 	if result.State == history.Saved && result.Slot <= r.terms.Present()+1 && (r.saved == nil || result.Slot > r.saved.Slot.Number) {
 		r.saved = result.Motion
+	}
+	if decided := result.State == history.Saved && !result.Count.Inconclusive; decided && r.claimedFor != "" && result.Motion.ID == r.claimedFor {
+		r.Release() // Another host has had the question decided, so its proposer will not come again.
 	}
 	switch {
 	case result.Slot+MaxAhead < r.terms.Spec().SlotAt(r.env.Wall().Add(-r.terms.Spec().Deadline)): // It is history.

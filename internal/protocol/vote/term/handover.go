@@ -215,11 +215,22 @@ func (p *Part) offerToStop(req request, own quorum.Seat) {
 // The term then votes on without that host. No new key is shut out, so a thief of an old one can only hold the handover up.
 func (p *Part) freesCulprit(old tally.Agreement) bool {
 	return slices.ContainsFunc(slices.Concat(old.HostIDs(), old.Openers), func(host core.HostID) bool {
-		key := old.Manifest.Hosts[host].Key
-		_, _, convicted := p.env.Standing.Convicted(key)
-		newest := p.env.Manifest()
-		return convicted && newest.Active(host) && p.env.Chain.RotatedIn(host, key) != 0 && (newest.VotesIn(host, p.id) || slices.Contains(p.terms.Spec().Openers, host))
+		return p.escapedIn(old.Manifest, host) != 0
 	})
+}
+
+// escapedIn returns the manifest that rotated a host's key, if that key is convicted and the host still serves the authority with no readmission. Otherwise it returns 0.
+func (p *Part) escapedIn(gaveKey *manifest.Manifest, host core.HostID) uint64 {
+	newest := p.env.Manifest()
+	serves := newest.Active(host) && (newest.VotesIn(host, p.id) || slices.Contains(p.terms.Spec().Openers, host))
+	if !serves || int(host) >= len(gaveKey.Hosts) {
+		return 0
+	}
+	key := gaveKey.Hosts[host].Key
+	if _, _, convicted := p.env.Standing.Convicted(key); !convicted {
+		return 0
+	}
+	return p.env.Chain.RotatedIn(host, key)
 }
 
 // offerToStart signs once this host has copied the recent ids, so that the old term votes on meanwhile.
@@ -315,6 +326,10 @@ func (p *Part) onStart(req request, c *quorum.Call) {
 			return
 		}
 		if !p.mayStartAt(own.Agreement) || !p.knowsOfNoStart(own.Agreement) || c.Slot.Number < signed.first {
+			return
+		}
+		// One that has signed a start has left the old term for good, and so goes on.
+		if signed.first == 0 && p.overrideFreesCulprit(own.Agreement) {
 			return
 		}
 		// Two drivers may be at work. A later start would spoil the slots of the first, which may yet be certified in time.

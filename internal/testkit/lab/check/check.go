@@ -78,6 +78,7 @@ func Run(p *plan.Plan, record *history.Record, verifier Verifier) *Result {
 	j.checkTwins()
 	j.checkContainment()
 	j.measureCost()
+	j.measureLinks()
 	j.checkMessages()
 	j.measureRouting()
 	for _, crash := range record.Crashes {

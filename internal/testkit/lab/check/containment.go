@@ -81,7 +81,7 @@ func (j *judge) faithfulCarriers() map[int]bool {
 	for host := range j.proved {
 		carriers[host] = true
 	}
-	harmless := []scenario.Action{scenario.EquivocateBallot, scenario.EquivocateTally, scenario.ForgeVote, scenario.CensorBallots, scenario.StallRound}
+	harmless := []scenario.Action{scenario.EquivocateBallot, scenario.EquivocateTally, scenario.ForgeVote, scenario.ExposeSelf, scenario.CensorBallots, scenario.StallRound}
 	for _, e := range j.truth.effects {
 		for _, host := range e.Hosts {
 			if !slices.Contains(harmless, j.truth.event(e).Do) {

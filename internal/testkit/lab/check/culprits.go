@@ -4,12 +4,14 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
 
-// checkNoCulpritCounted catches a tally that counts a quarantined host. An honest opener must leave it out
-// once it holds the proof. Whoever the opener is, voters must refuse the tally if they held it before the opening.
+// checkNoCulpritCounted catches a tally that counts a quarantined host. An honest opener must leave it out once it holds
+// the proof. Whoever the opener is, each voter must refuse a tally that does not stand without the culprits that it knows.
 func (j *judge) checkNoCulpritCounted(s *slot, tally Outcome, known history.Time) {
 	opener := tally.Verdict.Motion.Opener
+	var culprits []int
 	for host := range s.counts.All() {
 		c := j.proved[host]
 		if c == nil || j.truth.keyReplaced(host, c.holders[0].At) <= known {
@@ -20,11 +22,12 @@ func (j *judge) checkNoCulpritCounted(s *slot, tally Outcome, known history.Time
 				j.slotName(s), clock(s.signedAfter), j.plan.Hosts[host], clock(c.heldAt[opener]))
 			return
 		}
-		if since := j.earliestOpening(s); !isQuorum(j.plan, j.unaware(tally.Electorate, c, since, known), tally.Electorate) {
-			j.result.violate("T1", "", 1, "%s: the tally counts host %s, although no quorum could endorse it without voters that had held the proof since %s",
-				j.slotName(s), j.plan.Hosts[host], clock(since))
-			return
-		}
+		culprits = append(culprits, host)
+	}
+	since := max(j.earliestOpening(s), s.signedAfter-j.slack)
+	if len(culprits) > 0 && !isQuorum(j.plan, j.mayEndorse(tally, culprits, since, known), tally.Electorate) {
+		j.result.violate("T1", "", 1, "%s: the tally needs the ballots of culprits such as host %s, and no quorum could endorse it without voters that had held the proofs since %s",
+			j.slotName(s), j.plan.Hosts[culprits[0]], clock(since))
 	}
 }
 
@@ -36,11 +39,34 @@ func (j *judge) earliestOpening(s *slot) history.Time {
 	return s.heard[0].First - j.plan.Scenario.Voting.Period - j.plan.Scenario.Voting.Deadline
 }
 
-// unaware returns the agents whose hosts did not hold the proof, in good health, from one time to the other.
-func (j *judge) unaware(agents []int, c *conviction, from, until history.Time) []int {
+// mayEndorse returns a tally's voters, less those whose hosts held proofs that it does not stand, in good health, from one time to the other.
+func (j *judge) mayEndorse(tally Outcome, culprits []int, from, until history.Time) []int {
 	v := j.truth.healthy(from, until)
-	return slices.DeleteFunc(slices.Clone(agents), func(agent int) bool {
+	return slices.DeleteFunc(slices.Clone(tally.Electorate), func(agent int) bool {
 		host := j.plan.Agents[agent].Host
-		return v.has(host) && c.heldAt[host] <= from && !j.truth.recovering[host].touch(c.heldAt[host], from)
+		held := slices.DeleteFunc(slices.Clone(culprits), func(culprit int) bool {
+			at := j.proved[culprit].heldAt[host]
+			return at >= from || j.truth.recovering[host].touch(at, from)
+		})
+		return v.has(host) && len(held) > 0 && !j.standsWithout(tally, held)
 	})
+}
+
+// standsWithout reports whether a tally has a quorum, and the same verdict and amount, without some hosts.
+func (j *judge) standsWithout(tally Outcome, hosts []int) bool {
+	var rest []int
+	var sum plan.Count
+	says, agents := tally.Verdict, len(tally.Electorate)
+	for agent, choice := range tally.Ballots {
+		if !slices.Contains(hosts, j.plan.Agents[agent].Host) {
+			rest = append(rest, agent)
+			sum.Add(choice)
+			if choice == plan.Silent { // The record does not say which of these abstained.
+				sum.Abstained = min(sum.Abstained+1, says.Abstained)
+			}
+		}
+	}
+	winner := j.plan.Winner(&sum, agents)
+	return isQuorum(j.plan, rest, tally.Electorate) && winner == says.Winner && sum.AtLeast(agents) == says.AtLeast &&
+		says.Inconclusive == (winner == "" && sum.CouldWin(agents))
 }

@@ -40,6 +40,8 @@ var (
 	othersTurn = newExcuse("others_turn", 0.3, allRounds)
 	// if the votes that gave its winner were too far away;
 	winnerOutOfReach = newExcuse("winner_out_of_reach", 0.3, allRounds)
+	// if a conviction spoiled its tally, and its motion was saved in the next slot;
+	savedInNextSlot = newExcuse("saved_in_next_slot", 0.02, allRounds)
 	// if it was refused openly, in a scenario of lasting overload, while the system showed its hosts or their machine to be out of CPU;
 	refusedInOverload = newExcuse("refused_in_overload", 0.85, allRounds)
 	// or if it was refused openly, within two periods of a stall.

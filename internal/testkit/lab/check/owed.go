@@ -28,12 +28,13 @@ type debt struct {
 
 // member is a voting host in one round.
 type member struct {
-	agents       int
-	think, delay time.Duration
-	// meanDelay includes the links' jitter. silent is set if one of its agents does not vote.
-	meanDelay time.Duration
-	silent    bool
-	choices   []plan.Choice
+	agents int
+	think  time.Duration
+	// These are the one-way times of its path: bare, sending and onAverage.
+	wire, delay, meanDelay time.Duration
+	// silent is set if one of its agents does not vote.
+	silent  bool
+	choices []plan.Choice
 }
 
 // fits reports whether its think time and three round trips take at most two thirds of the deadline.
@@ -90,7 +91,7 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 			m := byHost[host]
 			byHost[host] = member{
 				agents: m.agents + 1, think: max(m.think, vote.Think), silent: m.silent || vote.Choice == plan.Silent,
-				delay: d.view.delay(d.acting, host, false), meanDelay: d.view.delay(d.acting, host, j.plan.Scenario.Mesh.LinkJitter > 0),
+				wire: d.view.delay(d.acting, host, bare), delay: d.view.delay(d.acting, host, sending), meanDelay: d.view.delay(d.acting, host, onAverage),
 				choices: append(m.choices, vote.Choice),
 			}
 		}
@@ -114,7 +115,7 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 		}
 		return trip
 	}
-	d.floor = quorumTrip(func(m member) time.Duration { return m.delay })
+	d.floor = quorumTrip(func(m member) time.Duration { return m.wire })
 
 	var inReach plan.Count
 	latest := deadline - 2*quorumTrip(func(m member) time.Duration { return m.meanDelay })

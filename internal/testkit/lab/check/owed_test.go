@@ -28,6 +28,22 @@ func TestRoundThatNoHostCouldSaveInTimeIsNotOwed(t *testing.T) {
 	}
 }
 
+func TestThinAndLossyLinksExcuseARoundOnlyIfItsTripsCannotFit(t *testing.T) {
+	for _, c := range []struct {
+		sets []string
+		owed bool
+	}{
+		{[]string{"mesh.link_rate=256kbit", "mesh.link_loss=1%"}, true},
+		{[]string{"mesh.link_rate=4kbit"}, false},
+		{[]string{"mesh.link_delay=70ms", "mesh.link_loss=5%"}, true},
+		{[]string{"mesh.link_delay=70ms", "mesh.link_loss=50%"}, false},
+	} {
+		if got := newStory(t, smallMesh, c.sets...).judge().Rounds[3].Owed; got != c.owed {
+			t.Errorf("with %v, owed is %v", c.sets, got)
+		}
+	}
+}
+
 func TestCompromisedOpenerKeepsTheSlotAfterItsUnsavedRoundOnlyByOpeningIt(t *testing.T) {
 	for _, opensAgain := range []bool{false, true} {
 		plain := newStory(t, smallMesh).plan

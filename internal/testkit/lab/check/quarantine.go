@@ -208,6 +208,9 @@ func (j *judge) owesProof(o history.Offence, until history.Time) bool {
 			holders[v.partOf[host]]++
 		}
 	}
+	if j.plan.Scenario.Events[o.Event].Only == scenario.OnlyDockets { // No colluder can cover for a false docket.
+		return len(holders) > 0
+	}
 	switch do {
 	case scenario.TamperRelay, scenario.InjectRelay:
 		return len(holders) > 0 && !slices.ContainsFunc(neighbours, func(n int) bool { return j.truth.compromised[n].touch(o.At, until) })

@@ -72,6 +72,19 @@ func TestRoomIsPricedWithHeadersAndReceipts(t *testing.T) {
 	}
 }
 
+// With a round trip of 100 ms, TCP gets 926 kbit/s through a loss of 1%, and 414 through 5%.
+func TestLossyLinkHasTheRoomThatTCPGetsOutOfIt(t *testing.T) {
+	for loss, fits := range map[float64]bool{0: true, 0.01: true, 0.05: false} {
+		s := thinMesh(t, "a,b\n", "")
+		s.plan.Links[0].Delay, s.plan.Links[0].Loss = 50*milli, loss
+		s.plan.Flows = []plan.Flow{{From: s.host("a"), To: s.host("b"), Rate: 200}}
+		j := &judge{plan: s.plan, truth: newTruth(s.plan, s.recorder.Finish(0)), rooms: map[roomKey]*room{}}
+		if j.hadRoom(Owed, 0, 12*second) != fits {
+			t.Errorf("a loss of %v is judged wrongly", loss)
+		}
+	}
+}
+
 func TestOnlyAFullMailboxOrExhaustedCPUExcusesARefusal(t *testing.T) {
 	const heavy = "traffic = {logged_per_host = 20, size = [200000, 200000], expiry = \"60s\"}\nmesh.link_rate = \"1000Mbit\"\n"
 	for name, c := range map[string]struct {

@@ -34,6 +34,7 @@ type Result struct {
 	Invalid string
 	// Notes say what could not be checked.
 	Notes []string
+	Links []LinkUse
 
 	// The rest is for reports.
 	Rounds         []Round
@@ -102,6 +103,9 @@ func (r *Result) MarshalJSON() ([]byte, error) {
 	}
 	if r.Invalid != "" {
 		root["invalid"] = r.Invalid
+	}
+	if len(r.Links) > 0 {
+		root["links"] = map[string]any{"each": r.Links}
 	}
 	if len(r.Notes) > 0 {
 		root["notes"] = r.Notes

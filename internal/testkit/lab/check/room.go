@@ -170,7 +170,7 @@ func (j *judge) newRoom(tariff Tariff, v *view, at history.Time) *room {
 	for _, l := range j.plan.Links {
 		for _, edge := range []int{direction(whole, l.A, l.B), direction(whole, l.B, l.A)} {
 			// Links are fair by origin, so a flooder gets no more of one than an honest sender may.
-			capacity, fairShare := tariff.Share*float64(l.Rate), flooders[edge]/(flooders[edge]+max(1, float64(len(origins[edge]))))
+			capacity, fairShare := tariff.Share*float64(l.Carries()), flooders[edge]/(flooders[edge]+max(1, float64(len(origins[edge]))))
 			r.capacity[edge] = capacity - min(flooded[edge], fairShare*capacity)
 		}
 	}
@@ -258,7 +258,7 @@ func (j *judge) floodLoad(at history.Time) (bits, flooders []float64) {
 			beyond, crossed := whole.Without(func(v int) bool { return v == host }), map[int]bool{}
 			for _, neighbour := range whole.Neighbours(host) {
 				tree, behind := beyond.BFS(neighbour), map[int]float64{}
-				each := float64(j.plan.Links[j.truth.link(host, neighbour)].Rate) / float64(len(tree.Order))
+				each := float64(j.plan.Links[j.truth.link(host, neighbour)].Carries()) / float64(len(tree.Order))
 				for _, v := range slices.Backward(tree.Order[1:]) {
 					behind[v] += each
 					behind[tree.Parent[v]] += behind[v]

@@ -53,7 +53,7 @@ func (j *judge) checkRounds() {
 		return
 	}
 	r := j.result
-	r.measured("rounds.due", "rounds.owed", "rounds.owed_missed", "rounds.warmup_missed", "rounds.starved", "rounds.voters_ignored", "rounds.refused")
+	r.measured("rounds.due", "rounds.owed", "rounds.owed_missed", "rounds.warmup_missed", "rounds.starved", "rounds.voters_ignored", "rounds.refused", "rounds.spoiled")
 	for _, ending := range []Ending{Saved, Late, Failed, Unopened, CutOff, Unresolved} {
 		r.measured("rounds." + string(ending))
 	}
@@ -62,7 +62,7 @@ func (j *judge) checkRounds() {
 		attempts := j.attempts(authority)
 		first := len(r.Rounds)
 		for number := range j.plan.RoundCount(authority) {
-			r.Rounds = append(r.Rounds, j.checkRound(plan.Round{Authority: authority, Number: number}, attempts[number], &samples))
+			r.Rounds = append(r.Rounds, j.checkRound(plan.Round{Authority: authority, Number: number}, attempts, &samples))
 		}
 		j.checkStarvation(authority, r.Rounds[first:])
 		j.checkVoters(authority, r.Rounds[first:])
@@ -70,6 +70,8 @@ func (j *judge) checkRounds() {
 	j.judgeOverload()
 	r.ratio("rounds.saved_share", r.Figures["rounds.saved"], r.Figures["rounds.due"])
 	r.ratio("rounds.owed_share", r.Figures["rounds.owed"], r.Figures["rounds.due"])
+	r.count("rounds.clear", len(samples.latency))
+	r.count("rounds.close", len(samples.closeLatency))
 	r.distribution("rounds.latency_ms", samples.latency)
 	r.distribution("rounds.close_latency_ms", samples.closeLatency)
 	r.distribution("rounds.saved_latency_ms", samples.saved)
@@ -106,17 +108,26 @@ func (j *judge) attempts(authority int) map[int][]attempt {
 	return attempts
 }
 
-func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundSamples) Round {
+func (j *judge) checkRound(round plan.Round, attempts map[int][]attempt, samples *roundSamples) Round {
 	deadline := j.plan.Scenario.Voting.Deadline
 	judged := Round{Round: round, Opens: j.plan.Opens(round)}
-	ending, decided := j.ending(judged, attempts)
+	spoiled := j.spoiled(round)
+	var repeat *slot
+	if spoiled {
+		repeat = j.passOn(round, attempts)
+	}
+	ending, decided := j.ending(judged, attempts[round.Number])
 	judged.Ending = ending
 	if ending == Saved || ending == Late {
 		judged.Took, judged.savedIn = j.proposerTime(decided.saved, judged.Opens), decided
+		j.checkSavedOnce(round, repeat, decided)
 	}
 	debt, owed := j.owed(round)
 	if owed && ending != Failed && j.winsOutOfReach(decided, debt, judged) {
 		owed, debt.excuse = false, winnerOutOfReach
+	}
+	if owed && ending == Failed && repeat != nil {
+		owed, debt.excuse = false, savedInNextSlot
 	}
 	judged.Refused = ending == Unopened && (j.refusedOpenly(round, debt.acting) || j.refusedOpenly(round, j.acting(round.Authority, judged.Opens)))
 	if excuse := j.excuseForRefusal(judged); excuse != nil && (owed || debt.excuse == othersTurn) {
@@ -140,6 +151,9 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	j.result.count("rounds.due", 1)
 	if ending != Unresolved { // That is counted as a violation, in the warm-up too.
 		j.result.count("rounds."+string(ending), 1)
+	}
+	if spoiled && ending == Failed {
+		j.result.count("rounds.spoiled", 1)
 	}
 	if judged.Refused {
 		j.result.count("rounds.refused", 1)

@@ -126,19 +126,6 @@ func TestHostMayShowOnlyOneMotionInASlot(t *testing.T) {
 	s.want(s.judge(), []string{"T1"}, nil)
 }
 
-func TestRogueOpenerMayNotCountAnOldCulprit(t *testing.T) {
-	for countedUntil, broken := range map[history.Time][]string{4 * second: nil, 6 * second: {"T1"}, 18 * second: {"T1"}} {
-		s := rogueAuthority(t, "censor-ballots", event("500ms", "equivocate-ballot", `hosts = ["26"]`))
-		s.prove(s.host("26"), always(second))
-		s.doctor = func(r *told) {
-			if r.opens > countedUntil {
-				delete(r.tally.Ballots, r.voters[slices.Index(s.plan.Authorities[0].Electorate, s.host("26"))])
-			}
-		}
-		s.want(s.judge(), broken, nil)
-	}
-}
-
 func TestTwinAlarmAgainstAHostThatRanOnceIsFalse(t *testing.T) {
 	for _, events := range []string{"", event("0s", "kill", "hosts = [\"26\"]\nfor = \"1s\""), event("19s", "clone", `hosts = ["26"]`)} {
 		s := newStory(t, smallMesh+events)

@@ -5,6 +5,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tcpmodel"
 )
 
 // view is the part of the mesh that was sound for the whole of some stretch of time.
@@ -20,8 +22,34 @@ type view struct {
 }
 
 type delayKey struct {
-	from   int
-	jitter bool
+	from int
+	by   crossing
+}
+
+// crossing says what counts towards the time of a link. Each kind includes those before it.
+type crossing int
+
+const (
+	// bare is the link's delay.
+	bare crossing = iota
+	// sending adds the time on the wire of leastFrame.
+	sending
+	// onAverage adds the mean jitter, and the mean stall for lost packets.
+	onAverage
+)
+
+// leastFrame is the bytes of the smallest signed frame with a call or a reply.
+const leastFrame = 256
+
+func (c crossing) time(l plan.Link) time.Duration {
+	took := l.Delay
+	if c >= sending {
+		took += time.Duration(8 * leastFrame * int64(time.Second) / l.Rate)
+	}
+	if c >= onAverage {
+		took += l.Jitter/2 + tcpmodel.MeanStall(l.Delay, l.Loss)
+	}
+	return took
 }
 
 const nowhere = -1
@@ -78,18 +106,12 @@ func (v *view) has(host int) bool { return v.partOf[host] != nowhere }
 
 func (v *view) joins(a, b int) bool { return v.has(a) && v.partOf[a] == v.partOf[b] }
 
-// delay returns the least link delay from one host to another that it is joined to, with or without the links' mean jitter.
-func (v *view) delay(from, to int, jitter bool) time.Duration {
-	tree, ok := v.delays[delayKey{from, jitter}]
+// delay returns the least time from one host to another that it is joined to.
+func (v *view) delay(from, to int, by crossing) time.Duration {
+	tree, ok := v.delays[delayKey{from, by}]
 	if !ok {
-		tree = v.graph.Cheapest(from, func(a, b int) int {
-			link := v.truth.plan.Links[v.truth.link(a, b)]
-			if jitter {
-				return int(link.Delay + link.Jitter/2)
-			}
-			return int(link.Delay)
-		})
-		v.delays[delayKey{from, jitter}] = tree
+		tree = v.graph.Cheapest(from, func(a, b int) int { return int(by.time(v.truth.plan.Links[v.truth.link(a, b)])) })
+		v.delays[delayKey{from, by}] = tree
 	}
 	return time.Duration(tree.Distance[to])
 }

@@ -136,7 +136,7 @@ func (n narrator) contained(ctx context.Context, culprit int) error {
 		if host == culprit {
 			continue
 		}
-		answer, err := m.Operator.Hosts(ctx, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true}))
+		answer, err := m.Operator.Hosts(ctx, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true, Near: true}))
 		if err != nil {
 			return err
 		}

@@ -20,7 +20,8 @@ import (
 const variable = "QMESH_LAB_DILATION"
 
 // Enter returns nil if this process's time has the factor. Otherwise it starts the process again with that, and returns only an error.
-func Enter(factor int) error {
+// Slow time meets true time at origin, so machines that are given the same one keep together.
+func Enter(factor int, origin time.Time) error {
 	switch {
 	case factor == Factor():
 		return nil
@@ -31,7 +32,7 @@ func Enter(factor int) error {
 	if err != nil {
 		return err
 	}
-	return syscall.Exec(self, os.Args, append(os.Environ(), fmt.Sprintf("%s=%d %d", variable, factor, time.Now().Unix())))
+	return syscall.Exec(self, os.Args, append(os.Environ(), fmt.Sprintf("%s=%d %d", variable, factor, origin.Unix())))
 }
 
 // True returns how long a time of this process really takes.

@@ -26,7 +26,7 @@ func TestEveryWaitAndClockIsSlowedAlike(t *testing.T) {
 		}
 		return
 	}
-	if err := Enter(factor); err != nil {
+	if err := Enter(factor, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 	const d = 10 * time.Millisecond

@@ -57,7 +57,7 @@ func (d *Director) peer(link, neighbour int) emulate.Peer {
 	l := d.plan.Links[link]
 	peer := emulate.Peer{
 		Host: neighbour, Remote: !d.Hosts.Here(neighbour),
-		Shape: emulate.Shape{Delay: l.Delay, Jitter: l.Jitter, BitsPerSecond: l.Rate},
+		Shape: emulate.Shape{Delay: l.Delay, Jitter: l.Jitter, BitsPerSecond: l.Rate, Loss: l.Loss},
 	}
 	for i := range d.effects {
 		e := &d.effects[i]
@@ -72,6 +72,9 @@ func (d *Director) peer(link, neighbour int) emulate.Peer {
 			peer.Silent = peer.Silent || e.flaps%2 == 0
 		case scenario.SlowLinks:
 			peer.Shape.BitsPerSecond = cmp.Or(e.LinkRate, peer.Shape.BitsPerSecond)
+			if e.LinkLoss >= 0 {
+				peer.Shape.Loss = e.LinkLoss
+			}
 			if e.LinkDelay >= 0 {
 				peer.Shape.Delay = e.LinkDelay
 			}

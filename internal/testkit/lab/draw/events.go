@@ -91,7 +91,7 @@ func (d *drawing) strength(do scenario.Action, slowestMegabits int) {
 		if d.oneIn(2) {
 			d.line("flap = %q", d.millis(200, 2000))
 		}
-	case scenario.SlowDisk:
+	case scenario.SlowDisk, scenario.ExposeSelf:
 		d.line("by = %q", d.millis(20, 2000))
 	case scenario.DelayRelay:
 		d.line("by = %q", oneOf(d, d.millis(20, 300), d.millis(300, 2000)))
@@ -101,6 +101,13 @@ func (d *drawing) strength(do scenario.Action, slowestMegabits int) {
 		d.line("link_delay = %q\nlink_rate = \"%dkbit\"", d.millis(10, 200), slowestMegabits*oneOf(d, 250, 500, 1000))
 	case scenario.TamperRelay, scenario.FalsifyLog:
 		d.line("share = %.2f", d.share(20, 100))
+		if do == scenario.TamperRelay && d.oneIn(2) {
+			d.line("only = %q", oneOf(d, scenario.OnlyCalls, scenario.OnlyParcels))
+		}
+	case scenario.Garbage:
+		if d.oneIn(2) {
+			d.line("only = %q", scenario.OnlyUnsigned)
+		}
 	case scenario.DropRelay:
 		d.line("share = %.2f", oneOf(d, 1, d.share(10, 95)))
 		if !d.oneIn(3) {

@@ -105,7 +105,7 @@ func busiestLink(p *plan.Plan) (share float64) {
 		}
 	}
 	for _, l := range p.Links {
-		share = max(share, max(load[[2]int{l.A, l.B}], load[[2]int{l.B, l.A}])/(check.Version2.Share*float64(l.Rate)))
+		share = max(share, max(load[[2]int{l.A, l.B}], load[[2]int{l.B, l.A}])/(check.Version2.Share*float64(l.Carries())))
 	}
 	return share
 }

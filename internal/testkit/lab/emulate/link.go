@@ -12,6 +12,7 @@ import (
 	"time"
 
 	sockets "github.com/quarantine-mesh/qmesh/internal/daemon/link"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tcpmodel"
 )
 
 // A writer may run ahead of the wire by this many bytes or this much time,
@@ -27,13 +28,14 @@ type Shape struct {
 	Delay         time.Duration
 	Jitter        time.Duration // a random extra delay up to this; order is kept
 	BitsPerSecond int64         // 0 is unlimited
+	Loss          float64       // the share of packets that TCP must send again
 }
 
 func (s Shape) timeToSend(bytes int) time.Duration {
 	if s.BitsPerSecond == 0 {
 		return 0
 	}
-	return time.Duration(int64(bytes) * 8 * int64(time.Second) / s.BitsPerSecond)
+	return time.Duration(int64(bytes) * 8 * int64(time.Second) / tcpmodel.Rate(s.BitsPerSecond, s.Delay, s.Loss))
 }
 
 // Peer describes a host's end of its link to one neighbour.
@@ -56,6 +58,7 @@ type Links struct {
 type link struct {
 	silent atomic.Bool
 	remote bool
+	meter  func(tcpmodel.Sent) // nil for none
 
 	mu        sync.Mutex
 	shape     Shape
@@ -72,6 +75,9 @@ func NewLinks(self int, peers []Peer, sent *atomic.Int64) *Links {
 	l.Set(peers)
 	return l
 }
+
+// Meter has count told of each write to a neighbour. It must come before any connection.
+func (l *Links) Meter(peer int, count func(tcpmodel.Sent)) { l.links[peer].meter = count }
 
 // Set changes the shape and silence of the given links. Silence holds bytes
 // back and loses none, as TCP does across an outage.
@@ -164,9 +170,15 @@ func (k *link) leave(c *conn) {
 func (k *link) book(now time.Time, bytes int) (arrival, stall time.Duration, shape Shape) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.meter != nil {
+		var sent tcpmodel.Sent
+		sent.Add(bytes)
+		k.meter(sent)
+	}
 	backlog := max(k.busyUntil.Sub(now), 0) + k.shape.timeToSend(bytes)
+	resending := tcpmodel.Stall(bytes, now.Sub(k.busyUntil), k.shape.Delay, k.shape.Loss, rand.Float64)
 	k.busyUntil = now.Add(backlog)
-	arrival = backlog + k.shape.Delay
+	arrival = backlog + k.shape.Delay + resending
 	if k.shape.Jitter > 0 {
 		arrival += rand.N(k.shape.Jitter)
 	}

@@ -27,6 +27,11 @@ func (m *Member) sample(ctx context.Context, lead time.Duration) {
 	for _, p := range m.running() {
 		m.sampleUsage(p, lead)
 	}
+	m.record(func(r *history.Record, now history.Time) {
+		for link, peer := range m.condition.State.Peers {
+			r.LinkUse = append(r.LinkUse, history.LinkUse{From: m.Host, To: peer.Host, At: now + lead, Sent: m.fleet.meter.Sent(m.Host, link)})
+		}
+	})
 	main, paused := m.main, m.condition.Paused
 	m.mu.Unlock()
 	if main == nil || paused {

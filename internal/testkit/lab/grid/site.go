@@ -89,7 +89,8 @@ func (d *demo) startGateway(ctx context.Context, i int, ip string) error {
 		return err
 	}
 	folder := d.Folder(i)
-	text := strings.NewReplacer("{network}", d.identity(), "{rtu}", address, "{threshold}", strconv.Itoa((i+1)*feederMW)).Replace(gatewayFile)
+	agent := d.network.Chain.Latest().Agents[i].Name
+	text := strings.NewReplacer("{network}", d.identity(), "{agent}", agent, "{rtu}", address, "{threshold}", strconv.Itoa((i+1)*feederMW)).Replace(gatewayFile)
 	d.undo = append(d.undo, stopRTU)
 	err = errors.Join(os.WriteFile(folder.Path("gateway.toml"), []byte(text), 0o600),
 		os.WriteFile(folder.Path("agent.credential"), []byte(d.network.Credential(manifest.AgentID(i))), 0o600))

@@ -41,6 +41,7 @@ func Merge(p *plan.Plan, records []*Record) (*Record, error) {
 		all.Restarts = append(all.Restarts, r.Restarts...)
 		all.Crashes = append(all.Crashes, r.Crashes...)
 		all.Usage = append(all.Usage, r.Usage...)
+		all.LinkUse = append(all.LinkUse, r.LinkUse...)
 		all.Counters = append(all.Counters, r.Counters...)
 		for _, proof := range r.Proofs {
 			all.addProof(*proof)
@@ -141,6 +142,7 @@ func (r *Record) shift(by time.Duration) {
 	each(r.Restarts, func(m *Moment) { m.At += by })
 	each(r.Crashes, func(c *Crash) { c.At += by })
 	each(r.Usage, func(u *Usage) { u.At += by })
+	each(r.LinkUse, func(u *LinkUse) { u.At += by })
 	each(r.Counters, func(c *Counters) { c.At += by })
 	each(r.Effects, func(e *Effect) {
 		e.From += by

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tcpmodel"
 )
 
 // Time counts from the start of the measured part of the run, on the recording machine's clock.
@@ -73,6 +74,7 @@ type Record struct {
 	Played   bool
 	Usage    []Usage
 	Counters []Counters
+	LinkUse  []LinkUse
 	// LabCPU is what the lab's own process used during the measured part of the run.
 	LabCPU time.Duration
 }
@@ -88,6 +90,8 @@ type Proposal struct {
 	Error string
 	// Overloaded says that the host refused it openly, as more than the mesh can afford.
 	Overloaded bool
+	// Repeats says that the motion was that of the round before, which a conviction had spoiled.
+	Repeats bool
 }
 
 // SlotID names one agreement. Number is the mesh's own slot number.
@@ -261,6 +265,13 @@ type Usage struct {
 	KernelDiskBytes int64
 	// Emulation is the part of CPU that the lab's emulation took. Queued is how long the process truly waited for a core.
 	Emulation, Queued time.Duration
+}
+
+// LinkUse is what one host had sent to a neighbour by some time, in all its processes.
+type LinkUse struct {
+	From, To int
+	At       Time
+	Sent     tcpmodel.Sent
 }
 
 // Counters is what a host's process had counted of its own work by some time.

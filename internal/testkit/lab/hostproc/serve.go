@@ -20,6 +20,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/emulate"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/trace"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tcpmodel"
 )
 
 // meterFD is where the first of a child's extra files lands.
@@ -53,6 +54,9 @@ func Serve(ctx context.Context) error {
 		return err
 	}
 	s := &server{links: emulate.NewLinks(c.Host, c.State.Peers, meter.counter(c.Host, sentBytes)), syncTime: c.SyncTime}
+	for link, peer := range c.State.Peers {
+		s.links.Meter(peer.Host, func(sent tcpmodel.Sent) { meter.addSent(c.Host, link, sent) })
+	}
 	s.disk.Written = meter.counter(c.Host, writtenBytes)
 	if err := emulate.CountOverhead(meter.counter(c.Host, emulationTime)); err != nil {
 		return err

@@ -11,6 +11,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tcpmodel"
 )
 
 // Usage is what the operating system says that a process has used.
@@ -63,8 +66,8 @@ func finalUsage(last Usage, state *os.ProcessState) Usage {
 	return last
 }
 
-// meterStride keeps each host's count on its own cache line.
-const meterStride = 64
+// meterStride keeps each host's counts on cache lines of their own.
+const meterStride = 64 + 16*manifest.MaxDegree
 
 // Meter counts the bytes that each host writes to its links and its disk, in memory shared
 // with the hosts. Reading it wakes no host, and works on one that is paused or dead.
@@ -96,7 +99,19 @@ const (
 	sentBytes = iota
 	writtenBytes
 	emulationTime
+	// firstLink begins the bytes and the segments of each link, in the order of State.Peers.
+	firstLink
 )
+
+func (m *Meter) addSent(host, link int, sent tcpmodel.Sent) {
+	m.counter(host, firstLink+2*link).Add(sent.Bytes)
+	m.counter(host, firstLink+2*link+1).Add(sent.Segments)
+}
+
+// Sent returns what a host has written to one of its links, numbered as in State.Peers.
+func (m *Meter) Sent(host, link int) tcpmodel.Sent {
+	return tcpmodel.Sent{Bytes: m.counter(host, firstLink+2*link).Load(), Segments: m.counter(host, firstLink+2*link+1).Load()}
+}
 
 func (m *Meter) counter(host, which int) *atomic.Int64 {
 	return (*atomic.Int64)(unsafe.Pointer(&m.counts[host*meterStride+8*which]))

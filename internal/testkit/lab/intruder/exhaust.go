@@ -103,7 +103,7 @@ func (e *exhauster) floodReplies() {
 	replies := gather.Entries{{Caller: e.honestHost(), Data: e.noise(200)}}
 	bundle := block.NewBundle(e.env.Author(), e.bundles, nil, replies.Encode())
 	for _, neighbour := range e.neighbours() {
-		e.Node.Relay.Send(core.Path{e.env.Self, neighbour}, core.PortBundles, core.ClassRound, bundle)
+		e.Node.Relay.Enqueue(neighbour, e.parcel(core.Path{e.env.Self, neighbour}, block.Item{Bodies: [][]byte{bundle}}, block.Docketed(e.env.Author(), e.bundles, bundle)))
 	}
 }
 

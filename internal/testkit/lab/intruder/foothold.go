@@ -29,6 +29,7 @@ var attacks = map[scenario.Action]func(*campaign){
 
 	scenario.EquivocateBallot: equivocateBallot,
 	scenario.ForgeVote:        forgeVote,
+	scenario.ExposeSelf:       exposeSelf,
 	scenario.EquivocateTally:  equivocateTally,
 	scenario.StallRound:       stallRound,
 	scenario.CensorBallots:    censorBallots,
@@ -58,6 +59,10 @@ type Foothold struct {
 	build func(*block.Draft) block.Built
 	// hiding says that the log would convict the host, which therefore answers no audit.
 	hiding bool
+	// ahead says that the packets which are leaving go unsigned.
+	ahead bool
+	// parcels and dockets count those that it has signed itself.
+	parcels, dockets uint64
 }
 
 // campaign is one running attack.
@@ -65,8 +70,10 @@ type campaign struct {
 	*Foothold
 	Attack
 	stopped, offended bool
+	// uncovered has a forgery that has gone ahead to each neighbour. It is an offence once it is signed for.
+	uncovered map[core.HostID]block.Entry
 
-	// leaving sees each packet that is about to be signed for. It may change it, or return false to drop it.
+	// leaving sees each packet that is about to leave. It may change it, or return false to drop it.
 	leaving func(to core.HostID, packet *block.Packet) bool
 	// drafted sees each block after that, and may change it.
 	drafted func(*block.Draft)
@@ -87,7 +94,7 @@ func (f *Foothold) Start(attack Attack) error {
 		return err
 	}
 	f.Stop(attack.Do)
-	c := &campaign{Foothold: f, Attack: attack}
+	c := &campaign{Foothold: f, Attack: attack, uncovered: map[core.HostID]block.Entry{}}
 	f.campaigns = append(f.campaigns, c)
 	attacks[scenario.Action(attack.Do)](c)
 	return nil
@@ -102,6 +109,7 @@ func (f *Foothold) Stop(do string) {
 }
 
 func (f *Foothold) intercept(draft *block.Draft) block.Built {
+	f.ahead = draft.Ahead
 	for i := range draft.Slices {
 		slice := &draft.Slices[i]
 		kept := slice.Packets[:0]
@@ -112,10 +120,16 @@ func (f *Foothold) intercept(draft *block.Draft) block.Built {
 		}
 		slice.Packets = kept
 	}
+	if draft.Ahead {
+		return f.build(draft)
+	}
 	for _, c := range f.campaigns {
 		if c.drafted != nil {
 			c.drafted(draft)
 		}
+	}
+	for _, c := range f.campaigns {
+		c.noteCovers(draft)
 	}
 	built := f.build(draft)
 	for _, c := range f.campaigns {
@@ -138,11 +152,12 @@ func (f *Foothold) relays(packet *block.Packet) bool {
 	if packet.Entry.Origin() != f.env.Self {
 		return true
 	}
-	var b block.Bundle
-	for r := new(block.Parcel).Read(payloadOf(packet)); isBundles(packet) && r.Left() > 0; {
-		b.Read(r)
-		if b.Host != f.env.Self {
-			return true
+	var it block.Item
+	for r := block.ReadParcel(payloadOf(packet)); isBundles(packet) && it.Read(r); {
+		for _, body := range it.Bodies {
+			if b, _ := block.DecodeBundle(body); len(body) == 0 || b.Host != f.env.Self {
+				return true
+			}
 		}
 	}
 	return false

@@ -18,7 +18,7 @@ type Attack struct {
 	Share float64
 	// Only is as in scenario.Event.
 	Only string
-	// By is the delay of delay-relay.
+	// By is the delay of delay-relay, and the time between two colluders of expose-self.
 	By time.Duration
 	// Colluders lists all hosts compromised so far.
 	Colluders []int

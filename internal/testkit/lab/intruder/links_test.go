@@ -109,8 +109,8 @@ func TestEachProvableAttackOnLinksEndsInItsProof(t *testing.T) {
 				s.traffic(9 * time.Second)
 				// One injection in four is a bundle, which has a proof of its own.
 				held, _, _ := s.Host("a").Node.Env.Standing.Convicted(s.Host("x").Signer.Public())
-				if c.attack.Do == "inject-relay" && held.Kind == blame.ProofForgedParcel && seed < 12 {
-					s.wantProof(blame.ProofForgedParcel)
+				if bundle := held.Kind == blame.ProofFalseParcel || held.Kind == blame.ProofFalseDocket; c.attack.Do == "inject-relay" && bundle && seed < 12 {
+					s.wantProof(held.Kind)
 					continue
 				}
 				s.wantProof(c.kind)

@@ -20,6 +20,9 @@ func forkLog(c *campaign) {
 	c.hiding = true
 	c.build = func(draft *block.Draft) block.Built {
 		built := trunk(draft)
+		if draft.Ahead {
+			return built
+		}
 		// A slice that nobody gets sets the branch apart.
 		other := branch.Build(&block.Draft{Slices: append(slices.Clip(draft.Slices), block.Slice{To: c.env.Self})})
 		for i, slice := range draft.Slices {

@@ -54,19 +54,24 @@ func splinter(c *campaign) {
 	})
 }
 
-// unpressing marks frames as bulk, so that they are read together.
-type unpressing struct{ core.Links }
+// marking ends each frame with a trailer of its own. That says whether it presses, and never lets it overtake, so a burst is read together.
+type marking struct {
+	core.Links
+	pressing bool
+}
 
-func (u unpressing) Write(to core.HostID, frame []byte, _ bool) {
-	u.Links.Write(to, append(slices.Clone(frame[:len(frame)-1]), 0), true)
+func (m marking) Write(to core.HostID, frame []byte, _ bool) {
+	frame = append(slices.Clone(frame[:len(frame)-1]), 0)
+	if m.pressing {
+		frame[len(frame)-1] = 1
+	}
+	m.Links.Write(to, frame, !m.pressing)
 }
 
 func (c *campaign) sendInOneFrame(to core.HostID, packets []block.Packet, pressing bool) {
 	links := c.env.Links
 	defer func() { c.env.Links, c.drafted = links, nil }()
-	if !pressing {
-		c.env.Links = unpressing{links}
-	}
+	c.env.Links = marking{links, pressing}
 	c.drafted = func(draft *block.Draft) {
 		for i := range draft.Slices {
 			if slice := &draft.Slices[i]; slice.To == to && packets != nil {

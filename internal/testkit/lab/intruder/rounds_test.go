@@ -62,6 +62,19 @@ func TestEachProvableAttackOnRoundsEndsInItsProof(t *testing.T) {
 	}
 }
 
+func TestColluderExposesItselfInItsTurnOnceItsBallotIsCounted(t *testing.T) {
+	s := besiege(t, 1)
+	s.start(intruder.Attack{Do: "expose-self", By: 2 * time.Second, Colluders: []int{7, 0}})
+	var counted []bool
+	for _, r := range s.rounds("a", 6) {
+		counted = append(counted, r.State == round.Failed || r.Count.Members.Has(0))
+	}
+	if !slices.Equal(counted, []bool{true, true, true, false, false, false}) {
+		t.Errorf("the rounds' tallies count it: %v", counted)
+	}
+	s.wantProof(blame.ProofConflictingBallots)
+}
+
 func TestStalledRoundsAreClosedByTheVoters(t *testing.T) {
 	s := besiege(t, 1)
 	s.start(intruder.Attack{Do: "stall-round", Colluders: []int{0}})

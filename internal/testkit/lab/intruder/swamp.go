@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
 const (
@@ -51,6 +52,10 @@ func (c *campaign) hoard() *[]hoarded {
 
 // replay sends old genuine packets again, with their inclusion proofs, in random order.
 func replay(c *campaign) {
+	if c.Only == scenario.OnlyDockets {
+		abuseDockets(c)
+		return
+	}
 	kept := c.hoard()
 	c.every(swampTick, func() {
 		for range min(len(*kept), 16) {
@@ -96,6 +101,10 @@ func flood(c *campaign) {
 // garbage sends spoilt frames, and sound frames that hold spoilt payloads for every core.
 // Now and then a frame is too large, which ends the connection.
 func garbage(c *campaign) {
+	if c.Only == scenario.OnlyUnsigned {
+		neverSign(c)
+		return
+	}
 	kept := c.hoard()
 	var genuine []byte
 	c.built = func(built *block.Built) {

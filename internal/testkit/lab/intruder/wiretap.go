@@ -34,7 +34,13 @@ func (w wiretap) Send(path core.Path, port core.Port, class core.Class, payload 
 }
 
 func (w wiretap) SendPacket(path core.Path, p block.Packet) bool {
-	return w.Send(path, p.Entry.Port(), p.Entry.Class(), p.Payload())
+	port, class := p.Entry.Port(), p.Entry.Class()
+	return w.handle(Parcel{port, slices.Clone(p.Payload()), path, func(data []byte) bool {
+		if slices.Equal(data, p.Payload()) { // It keeps its seal.
+			return w.Net.SendPacket(path, p)
+		}
+		return w.Net.Send(path, port, class, data)
+	}})
 }
 
 func (w wiretap) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
@@ -125,6 +131,8 @@ func (c *campaign) onOpenersCalls(handle func(showing)) {
 		if c.stopped || call == nil || call.Kind > quorum.CallGaveUp || call.View > 0 || call.Rank > 1 || call.Value.Motion.Opener() != c.env.Self {
 			return p.Send(p.Payload)
 		}
+		message.Audience = slices.Clone(message.Addressees(c.env.Manifest()))
+		message.Audience.Remove(int(c.env.Self))
 		handle(showing{call, message, p})
 		return true
 	})

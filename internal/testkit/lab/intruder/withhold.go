@@ -26,6 +26,10 @@ func isKind(packet *block.Packet, only string) bool {
 		return class == core.ClassRound
 	case scenario.OnlyReplies:
 		return isBundles(packet) || packet.Entry.Port() == core.PortGather && bytes.HasPrefix(payloadOf(packet), []byte{gather.KindReply})
+	case scenario.OnlyCalls:
+		return class == core.ClassRound && packet.Flooded
+	case scenario.OnlyParcels:
+		return isBundles(packet)
 	case scenario.OnlyProofs:
 		return class == core.ClassProof
 	case scenario.OnlyMessages:

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -34,6 +35,7 @@ type Exchange[N any] struct {
 	addresses []string
 	queues    []chan []byte // nil for this machine
 	client    *http.Client
+	routes    *http.ServeMux
 	server    *http.Server
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
@@ -56,8 +58,8 @@ func Join[N any](run string, self int, addresses []string, listener net.Listener
 		_ = json.NewEncoder(w).Encode(time.Now()) // The asker sees any failure.
 	})
 	e := &Exchange[N]{
-		run: run, addresses: addresses, queues: make([]chan []byte, len(addresses)), stop: stop,
-		client: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{}},
+		run: run, addresses: addresses, queues: make([]chan []byte, len(addresses)), stop: stop, routes: routes,
+		client: &http.Client{Transport: &http.Transport{}},
 		server: &http.Server{Handler: routes, ReadHeaderTimeout: requestTimeout},
 	}
 	e.workers.Go(func() { _ = e.server.Serve(listener) }) // Ends with Close.
@@ -101,6 +103,17 @@ func (e *Exchange[N]) deliver(ctx context.Context, machine int) {
 }
 
 func (e *Exchange[N]) post(ctx context.Context, machine int, what string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := e.ask(ctx, machine, what, body)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := io.ReadAll(io.LimitReader(response, maxNoteBytes))
+	return answer, errors.Join(err, response.Close())
+}
+
+func (e *Exchange[N]) ask(ctx context.Context, machine int, what string, body []byte) (io.ReadCloser, error) {
 	url := fmt.Sprintf("http://%s/%s/%s", e.addresses[machine], e.run, what)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
@@ -110,11 +123,33 @@ func (e *Exchange[N]) post(ctx context.Context, machine int, what string, body [
 	if err != nil {
 		return nil, err
 	}
-	answer, err := io.ReadAll(io.LimitReader(response.Body, maxNoteBytes))
 	if response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s answers %q: was it given another scenario, machine list or start time?", e.addresses[machine], response.Status)
+		return nil, errors.Join(err, response.Body.Close())
 	}
-	return answer, errors.Join(err, response.Body.Close())
+	return response.Body, nil
+}
+
+// Offer lets the other labs fetch the file that path names for each number. An empty path offers none.
+func (e *Exchange[N]) Offer(path func(number int) string) {
+	e.routes.HandleFunc("POST /"+e.run+"/file/{number}", func(w http.ResponseWriter, r *http.Request) {
+		number, err := strconv.Atoi(r.PathValue("number"))
+		if err != nil || path(number) == "" {
+			http.NotFound(w, r)
+			return
+		}
+		http.ServeFile(w, r, path(number))
+	})
+}
+
+// Fetch copies a file that another lab offers.
+func (e *Exchange[N]) Fetch(ctx context.Context, machine, number int, to io.Writer) error {
+	response, err := e.ask(ctx, machine, fmt.Sprint("file/", number), nil)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, response)
+	return errors.Join(err, response.Close())
 }
 
 // Offset measures how far this machine's clock is ahead of another's, by the

@@ -54,13 +54,28 @@ func (p *Plan) seatAgents(authority *Authority, a int, tree graph.Tree) {
 		name := fmt.Sprintf("proposer-%d-%d", a+1, i+1)
 		authority.Proposers = append(authority.Proposers, p.addAgent(name, host, Proposer, a))
 	}
-	for i := range p.Scenario.Voting.AgentsPerAuthority {
-		host := authority.Electorate[i%len(authority.Electorate)]
+	seats := p.seats(authority, a)
+	authority.Electorate = appendNew(nil, seats, len(seats))
+	for i, host := range seats {
 		authority.Voters = append(authority.Voters, p.addAgent(fmt.Sprintf("voter-%d-%d", a+1, i+1), host, Voter, a))
 		authority.nearestFirst = append(authority.nearestFirst, i)
 	}
 	hops := func(i int) int { return tree.Distance[p.Agents[authority.Voters[i]].Host] }
 	slices.SortStableFunc(authority.nearestFirst, func(x, y int) int { return cmp.Compare(hops(x), hops(y)) })
+}
+
+// seats returns the host of each voter. With uneven weights, the authority's own hosts get one each,
+// and each of the rest falls on any host of the electorate, so that some get several and some none.
+func (p *Plan) seats(authority *Authority, a int) []int {
+	voting, random, hosts := p.Scenario.Voting, p.random(forElectorate, a, 1), authority.Electorate
+	seats := make([]int, voting.AgentsPerAuthority)
+	for i := range seats {
+		seats[i] = hosts[i%len(hosts)]
+		if voting.Weights == scenario.WeightsUneven && i >= len(authority.Hosts) {
+			seats[i] = hosts[random.IntN(len(hosts))]
+		}
+	}
+	return seats
 }
 
 // bestConnectedFirst ranks the hosts by their links into the mesh's cyclic core, and then by all

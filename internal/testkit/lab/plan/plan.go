@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tcpmodel"
 )
 
 // Plan never changes, so it is safe for concurrent use.
@@ -38,7 +39,12 @@ type Link struct {
 	Delay, Jitter time.Duration
 	// Rate is in bits a second, each way.
 	Rate int64
+	// Loss is the share of packets lost, each way.
+	Loss float64
 }
+
+// Carries returns the bits a second that TCP gets out of the link.
+func (l Link) Carries() int64 { return tcpmodel.Rate(l.Rate, l.Delay, l.Loss) }
 
 // Authority is an authority and its electorate.
 type Authority struct {
@@ -89,6 +95,11 @@ func New(s *scenario.Scenario) *Plan {
 		if l.Rate != 0 {
 			link.Rate = l.Rate
 		}
+		if l.HasLoss {
+			link.Loss = l.Loss
+		} else if link.Rate <= s.Mesh.LossyUpTo {
+			link.Loss = s.Mesh.LinkLoss
+		}
 		p.Links = append(p.Links, link)
 	}
 	p.placeAuthorities()
@@ -97,6 +108,7 @@ func New(s *scenario.Scenario) *Plan {
 	}
 	if s.Traffic != nil && s.Traffic.LoggedPerHost > 0 {
 		p.planFlows()
+		p.fitFlowsToLinks()
 	}
 	return p
 }

@@ -61,6 +61,12 @@ func (p *Plan) Opens(r Round) time.Duration {
 	return time.Duration(r.Number)*period - p.Scenario.Warmup.Truncate(period) + p.Authorities[r.Authority].Phase
 }
 
+// SlotsInFlight returns how many slots after a round's own the first begins that lies past its deadline.
+func (p *Plan) SlotsInFlight() int {
+	voting := p.Scenario.Voting
+	return int((voting.Deadline + voting.Period - 1) / voting.Period)
+}
+
 // MotionID returns the id to propose the round under, less its date.
 func (r Round) MotionID() string { return "round-" + strconv.Itoa(r.Number) }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -44,6 +45,35 @@ func (p *Plan) planFlows() {
 	}
 	for i := range p.Flows {
 		p.Flows[i].Rate *= traffic.LoggedPerHost * float64(len(p.Hosts)) / logged
+	}
+}
+
+// fitFlowsToLinks shrinks each flow whose widest path is thinner than the scenario's FullLoadAt, in proportion.
+func (p *Plan) fitFlowsToLinks() {
+	full := p.Scenario.Traffic.FullLoadAt
+	if full == 0 {
+		return
+	}
+	// Links join the hosts into groups, thickest first. The one that joins a flow's ends is the thinnest of its widest path.
+	group := make([]int, len(p.Hosts))
+	for host := range group {
+		group[host] = host
+	}
+	for _, l := range slices.SortedStableFunc(slices.Values(p.Links), func(x, y Link) int { return cmp.Compare(y.Rate, x.Rate) }) {
+		a, b := group[l.A], group[l.B]
+		if a == b {
+			continue
+		}
+		for i, f := range p.Flows {
+			if from, to := group[f.From], group[f.To]; (from == a && to == b) || (from == b && to == a) {
+				p.Flows[i].Rate *= min(1, float64(l.Rate)/float64(full))
+			}
+		}
+		for host := range group {
+			if group[host] == b {
+				group[host] = a
+			}
+		}
 	}
 }
 

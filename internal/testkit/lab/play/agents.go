@@ -1,7 +1,7 @@
 package play
 
 import (
-	"errors"
+	"context"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
@@ -24,6 +25,13 @@ const apiTime = time.Millisecond
 type proposer struct {
 	agent int
 	*voting.Standby
+	// waiting holds the proposal for each slot, until its host has answered it.
+	waiting map[uint64]*intake.Proposal
+}
+
+func (p *play) newProposer(agent int) proposer {
+	first := p.slotOf(plan.Round{Authority: p.plan.Agents[agent].Authority})
+	return proposer{agent, voting.NewStandby(p.plan, agent, first), map[uint64]*intake.Proposal{}}
 }
 
 func (p *play) slotOf(r plan.Round) uint64 {
@@ -42,23 +50,32 @@ func (p *play) scheduleRounds() {
 					}
 				})
 				p.at(p.plan.Opens(r)+voting.Review(p.plan), func() { m.review(who, r) })
+				p.at(p.plan.Opens(r)+voting.LastLook(p.plan), func() { m.inspect(who, r) })
 			}
 		}
 	}
 }
 
 func (m *member) review(who proposer, r plan.Round) {
-	ahead := who.ProposesAhead(m.slotOf(r), func() (unopened bool) {
-		m.main.Do(func(n *node.Node) {
-			_, held := n.Rounds.History.Log(manifest.AuthorityID(r.Authority)).Held(m.slotOf(r))
-			unopened = !held
-		})
-		return unopened
+	m.main.Do(func(n *node.Node) { // A busy host answers later.
+		_, held := n.Rounds.History.Log(manifest.AuthorityID(r.Authority)).Held(m.slotOf(r))
+		ahead := who.ProposesAhead(m.slotOf(r), func() bool { return !held })
+		r.Number += ahead
+		if ahead > 0 && r.Number < m.plan.RoundCount(r.Authority) {
+			m.mesh.After(0, func() { m.ask(who, r) })
+		}
 	})
-	r.Number += ahead
-	if ahead > 0 && r.Number < m.plan.RoundCount(r.Authority) {
-		m.ask(who, r)
-	}
+}
+
+func (m *member) inspect(who proposer, r plan.Round) {
+	m.main.Do(func(n *node.Node) {
+		result, _ := n.Rounds.History.Log(manifest.AuthorityID(r.Authority)).Held(m.slotOf(r))
+		spoiled := who.Inspect(r, m.slotOf(r), func() string { return result.Reason })
+		if ahead := who.waiting[m.slotOf(r)+uint64(m.plan.SlotsInFlight())]; spoiled && ahead != nil {
+			ahead.Cancel()
+			ahead.Done(round.Opened{}, context.Canceled)
+		}
+	})
 }
 
 func (m *member) ask(who proposer, r plan.Round) {
@@ -66,37 +83,39 @@ func (m *member) ask(who proposer, r plan.Round) {
 	m.recorder.Update(func(record *history.Record) {
 		entry, record.Proposals = len(record.Proposals), append(record.Proposals, history.Proposal{Round: r, Slot: m.slotOf(r), Host: m.host, At: m.now()})
 	})
-	m.propose(who, r, false, func(err error) {
-		m.recorder.Update(func(record *history.Record) {
-			record.Proposals[entry].Error, record.Proposals[entry].Overloaded = err.Error(), voting.Overloaded(err)
-		})
+	m.propose(who, r, func(change func(*history.Proposal)) {
+		m.recorder.Update(func(record *history.Record) { change(&record.Proposals[entry]) })
 	})
 }
 
-// propose tries to open a round in its own slot, as the API does for a real proposer.
-func (m *member) propose(who proposer, r plan.Round, waited bool, refused func(error)) {
+// propose asks for a round in its own slot, as a real proposer does.
+func (m *member) propose(who proposer, r plan.Round, note func(func(*history.Proposal))) {
 	m.main.Do(func(n *node.Node) {
-		id := manifest.AuthorityID(r.Authority)
-		if m.now() > m.plan.Opens(r)+voting.WaitLimit(m.plan) || n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) > m.slotOf(r) {
+		left := m.plan.Opens(r) + voting.WaitLimit(m.plan) - m.now()
+		if left < 0 {
 			return
 		}
 		options, ordered := m.plan.MotionOptions()
-		_, err := n.Rounds.ProposeIn(id, m.slotOf(r), tally.Question{ID: tally.Dated(r.MotionID(), m.slotOf(r)), Payload: []byte(plan.MotionBody), Options: options, Ordered: ordered})
-		if err == nil {
-			who.Opened(m.slotOf(r))
-			opened := voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: m.slotOf(r)}, Host: m.host}
-			m.mesh.After(apiTime, func() { m.saw(opened) })
-			return
+		motion := who.MotionFor(r)
+		note(func(p *history.Proposal) { p.Repeats = motion != r })
+		p := &intake.Proposal{Agent: manifest.AgentID(who.agent), Until: n.Env.Now() + left}
+		p.Authority, p.Slot = manifest.AuthorityID(r.Authority), m.slotOf(r)
+		p.Question = tally.Question{ID: tally.Dated(motion.MotionID(), m.slotOf(motion)), Payload: []byte(plan.MotionBody), Options: options, Ordered: ordered}
+		p.Done = func(given round.Opened, err error) {
+			delete(who.waiting, p.Slot)
+			switch {
+			case err != nil && motion != who.MotionFor(r), err == nil && motion != r && given.Motion.Slot.Number < p.Slot:
+				m.mesh.After(voting.RepeatEvery, func() { m.propose(who, r, note) })
+			case err == nil:
+				who.Opened(p.Slot)
+				opened := voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: p.Slot}, Host: m.host}
+				m.mesh.After(apiTime, func() { m.saw(opened) })
+			default:
+				note(func(p *history.Proposal) { p.Error, p.Overloaded = err.Error(), voting.Overloaded(err) })
+			}
 		}
-		busy, isBusy := errors.AsType[*round.BusyError](err)
-		if isBusy && m.slotOf(r) >= n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall().Add(busy.RetryAfter)) {
-			m.mesh.After(max(busy.RetryAfter, apiTime), func() { m.propose(who, r, true, refused) })
-			return
-		}
-		if errors.Is(err, round.ErrNotItsTurn) && !waited {
-			n.Rounds.ClaimNext(id)
-		}
-		refused(err)
+		who.waiting[p.Slot] = p
+		n.Proposals.Add(p)
 	})
 }
 

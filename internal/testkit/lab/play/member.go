@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tcpmodel"
 )
 
 const (
@@ -32,6 +33,7 @@ type member struct {
 	proposers []proposer
 	// slowdown is how many times as long its work takes as on the reference core.
 	slowdown float64
+	counts   map[string]int64
 
 	condition fleet.Condition
 	main      *machine
@@ -85,7 +87,8 @@ func (m *member) shapeLinks() {
 		link := m.mesh.Link(m.main.ID, core.HostID(peer.Host))
 		// Real sockets and timers add some jitter of their own.
 		link.Delay, link.Jitter = peer.Shape.Delay, peer.Shape.Jitter+peer.Shape.Delay/4
-		link.BytesPerSecond = int(sizing.Carries(peer.Shape.BitsPerSecond, peer.Shape.Delay) / 8)
+		link.Loss = peer.Shape.Loss
+		link.BytesPerSecond = int(sizing.Carries(tcpmodel.Rate(peer.Shape.BitsPerSecond, link.Delay, link.Loss), link.Delay) / 8)
 		m.mesh.Silence(core.HostID(peer.Host), m.main.ID, peer.Silent)
 	}
 }
@@ -116,9 +119,13 @@ func (m *member) start(p *machine) {
 	})
 	p.attacker.Arm(&options, m.condition.State)
 	p.Build = func(env *core.Env) *node.Node {
+		m.book(p, 1)
 		p.cpu = newProcessor(m, p, env)
 		n := options.Build(env, func(f func()) { env.After(0, f) })
 		p.cpu.meter(n)
+		if len(m.members) > largeMesh {
+			n.Witness.Log = &shortLog{}
+		}
 		env.Started.Watch(func() { n.Watch.Start() })
 		if p == m.main {
 			m.attach(n)

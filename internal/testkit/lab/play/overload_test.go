@@ -105,7 +105,6 @@ func wantDroppersToCostNothing(t *testing.T, sharedCores uint) {
 func TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot(t *testing.T) {
 	tooltest.Heavy(t)
 	t.Parallel()
-	tooltest.ExpectFailure(t, "KL9", `had [0-4] rounds refused, [0-2] owed ones missed, and 0 other violations`)
 	wantDroppersToCostNothing(t, 4)
 }
 

@@ -40,11 +40,14 @@ type play struct {
 	evidence *evidence
 	cores    cores
 	bills    []time.Duration
+	// counting is set during the measured part.
+	counting bool
 	// zero is the mesh's time at which the measured part begins.
 	zero time.Duration
 	// nextStep is the director's timer.
 	nextStep core.Timer
 	failure  error
+	progress io.Writer
 
 	votes   map[plan.Round][]plan.Vote
 	sighted map[voting.Sighting]bool
@@ -69,7 +72,10 @@ func (p *play) run(ctx context.Context) (*check.Result, error) {
 		return nil, err
 	}
 	p.at(-s.Warmup-time.Second, p.backUp)
+	p.followStart()
+	p.showLife(time.Now())
 	p.scheduleRounds()
+	p.scheduleCounts()
 	p.startMessengers()
 	p.step()
 	end := s.Duration + s.Voting.Deadline + settleTime
@@ -84,13 +90,14 @@ func (p *play) run(ctx context.Context) (*check.Result, error) {
 	record.Played = true
 	result := check.Run(p.plan, record, p.evidence)
 	p.addCosts(result.Figures)
+	p.addCounts(result.Figures)
 	result.Notes = append(result.Notes, "The run was simulated: no signature or proof was checked offline.")
 	return result, nil
 }
 
 func newPlay(planned *plan.Plan, progress, log io.Writer) *play {
 	s := planned.Scenario
-	p := &play{plan: planned, evidence: newEvidence(), votes: map[plan.Round][]plan.Vote{}, sighted: map[voting.Sighting]bool{}}
+	p := &play{plan: planned, progress: progress, evidence: newEvidence(), votes: map[plan.Round][]plan.Vote{}, sighted: map[voting.Sighting]bool{}}
 	p.bills = make([]time.Duration, len(planned.Hosts))
 	p.zero = startTime + s.Warmup + s.Voting.Period
 	p.zero -= time.Duration(sim.Epoch.Add(p.zero).UnixNano()) % s.Voting.Period
@@ -99,11 +106,11 @@ func newPlay(planned *plan.Plan, progress, log io.Writer) *play {
 		Body: run.Body(planned, slices.Repeat([]string{"sim:0"}, len(planned.Hosts))), Seed: uint64(s.Seed), Log: p.handler(log), Stopped: true,
 	})
 	for host := range planned.Hosts {
-		p.members = append(p.members, &member{play: p, host: host, slowdown: s.Hosts.CPUSlowdown, main: &machine{Host: p.mesh.Hosts[host]}})
+		p.members = append(p.members, &member{play: p, host: host, counts: map[string]int64{}, slowdown: s.Hosts.CPUSlowdown, main: &machine{Host: p.mesh.Hosts[host]}})
 	}
 	for id, agent := range planned.Agents {
 		if m := p.members[agent.Host]; agent.Role == plan.Proposer {
-			m.proposers = append(m.proposers, proposer{id, voting.NewStandby(planned, id, p.slotOf(plan.Round{Authority: agent.Authority}))})
+			m.proposers = append(m.proposers, p.newProposer(id))
 		} else if agent.Role == plan.Voter {
 			m.voters = append(m.voters, id)
 		}
@@ -111,9 +118,43 @@ func newPlay(planned *plan.Plan, progress, log io.Writer) *play {
 	p.director = director.New(director.Config{
 		Plan: planned, Network: p.mesh.Network, Suite: sim.Cheap, Recorder: p.recorder, Hosts: p, Now: p.now,
 		Share:    func(voting.Sighting) { p.mesh.After(0, p.step) },
-		Announce: func(what string) { _, _ = fmt.Fprintf(progress, "%6.1f s  %s\n", p.now().Seconds(), what) },
+		Announce: p.say,
 	})
 	return p
+}
+
+func (p *play) say(what string) {
+	_, _ = fmt.Fprintf(p.progress, "%6.1f s  %s\n", p.now().Seconds(), what)
+}
+
+// showLife says how far a long run has come, about once a minute.
+func (p *play) showLife(shown time.Time) {
+	if time.Since(shown) >= time.Minute {
+		shown = time.Now()
+		p.say("still playing")
+	}
+	p.mesh.After(time.Second/2, func() { p.showLife(shown) })
+}
+
+// followStart says how the start of all hosts is going. Unlike a real run, a played one does not wait for them.
+func (p *play) followStart() {
+	var waiting []*member
+	for _, m := range p.members {
+		if m.main.Node != nil && !m.main.Node.Env.CatchUp.Complete() {
+			waiting = append(waiting, m)
+		}
+	}
+	switch {
+	case len(waiting) == 0:
+		p.say(fmt.Sprintf("%d hosts ready after %v", len(p.members), p.mesh.Now()))
+		return
+	case p.mesh.Now() >= startTime/2:
+		first := waiting[0].main
+		p.say(fmt.Sprintf("%d hosts are not ready: %s waits for %s", len(waiting), first.Name, first.Node.Env.CatchUp.Pending()[0]))
+	}
+	if p.now() < 0 {
+		p.mesh.After(startTime/4, p.followStart)
+	}
 }
 
 // handler gives each line of the log the run's time.

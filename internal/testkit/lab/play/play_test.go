@@ -10,7 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func playText(t *testing.T, text string) *check.Result {
+func playText(t *testing.T, text string, sets ...string) *check.Result {
 	t.Helper()
 	const mesh = `
 warmup = "2s"
@@ -18,7 +18,7 @@ duration = "24s"
 mesh.topology = "../topologies/grid30.csv"
 voting = {authorities = 1, agents_per_authority = 30}
 `
-	s, err := scenario.Parse("../../../../scenarios/played.toml", []byte(mesh+text), nil)
+	s, err := scenario.Parse("../../../../scenarios/played.toml", []byte(mesh+text), sets)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,7 +17,7 @@ func TestSlowHostsSaveWhatFastOnesDo(t *testing.T) {
 	}{
 		{"K25", 33, "duration = '16s'\noverload = 'lasting'"},
 		{"KH9", 40, "duration = '16s'\noverload = 'lasting'\nhosts.sync_time = '200ms'"},
-		{"FR2", 24, "duration = '20s'\noverload = 'passing'\nevent = [{at = '2s', do = 'pause', count = 30, for = '3s'}]"},
+		{"FR2", 30, "duration = '20s'\noverload = 'passing'\nevent = [{at = '2s', do = 'pause', count = 30, for = '3s'}]"},
 		{"KL5", 20, "duration = '16s'\nevent = [{at = '2s', do = 'drop-relay', count = 2, pick = 'central'}]"},
 	} {
 		for _, slowdown := range []int{3, c.slowdown} {
@@ -31,5 +31,15 @@ func TestSlowHostsSaveWhatFastOnesDo(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// FR2 once showed at this speed.
+func TestHostsTwentyFourTimesSlowerMissNoRoundAfterAStall(t *testing.T) {
+	tooltest.Heavy(t)
+	t.Parallel()
+	f := figuresOf(t, "hosts.cpu_slowdown = 24\nduration = '20s'\noverload = 'passing'\nevent = [{at = '2s', do = 'pause', count = 30, for = '3s'}]")
+	if missed := f["rounds.owed_missed"] + f["rounds.warmup_missed"]; missed > 0 {
+		t.Errorf("%v owed rounds were missed", missed)
 	}
 }

@@ -23,4 +23,9 @@ func TestPageFollowsTheSliderAndTellsAHostsStoryInABrowser(t *testing.T) {
 
 	page.MustElement("#time").MustEval(`() => { this.value = 1; this.dispatchEvent(new Event("input")) }`)
 	page.Await("#map ul", "ok 4")
+
+	page.MustSetViewport(390, 800, 1, true)
+	if height := page.MustEval(`() => document.querySelector("svg text").getBoundingClientRect().height`).Num(); height < 10 {
+		t.Errorf("on a phone a label is %v pixels high", height)
+	}
 }

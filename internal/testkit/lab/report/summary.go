@@ -34,10 +34,10 @@ var summaryLines = []struct {
 		{"rounds.cut_off", "%s cut off", true}, {"rounds.unresolved", "%s unresolved", true},
 		{"rounds.owed_missed", "%s owed and missed", true}, {"rounds.warmup_missed", "%s more missed in the warm-up", true},
 	}},
-	{"To a tally", []phrase{
-		{"rounds.latency_ms.p50", "p50 %s ms", false}, {"rounds.latency_ms.p99", "p99 %s ms for owed, clear votes", false},
+	{"Clear votes", latencyPhrases("rounds.clear", "rounds.latency_ms")},
+	{"Close votes", latencyPhrases("rounds.close", "rounds.close_latency_ms")},
+	{"Other times", []phrase{
 		{"rounds.floor_ms.p99", "p99 of one bare round trip %s ms", true},
-		{"rounds.close_latency_ms.p99", "p99 of owed, close votes %s ms", false},
 		{"rounds.saved_latency_ms.max", "slowest of all saved %s ms", false},
 		{"rounds.tally_spread_ms.p99", "p99 from there to the last voter %s ms", false},
 		{"rounds.takeover_ms.max", "slowest takeover %s ms", false}, {"rounds.rejoin_ms.max", "slowest rejoin %s ms", false},
@@ -56,10 +56,31 @@ var summaryLines = []struct {
 		{"cost.cpu_per_host", "%s core a host", false}, {"cost.cpu_busiest_host", "%s on the busiest", false},
 		{"cost.rss_mib.p50", "%s MiB a host", false}, {"cost.kernel_disk_bytes_per_s.p50", "%s bytes a second to disk", false},
 	}},
+	{"Mean host", workPhrases("mean", "cost.priced_cpu_per_host")},
+	{"Busiest", workPhrases("max", "cost.priced_cpu_busiest_host")},
+	{"Links", []phrase{
+		{"links.full.max", "the fullest at %s of its rate", false}, {"links.calm_backup_full.mean", "a calm backup at %s", false},
+		{"links.spur_kbit.mean", "a thinnest spur %s kbit/s", false}, {"links.spur_gb_a_month.mean", "or %s GB a month", false},
+		{"links.far_growth", "a far host's bytes %s times as many under attack", false},
+	}},
 	{"The lab", []phrase{
 		{"dilation", "time slowed %s times", false}, {"cost.lab_cpu", "%s core for agents", false},
 		{"cost.emulation_share", "emulation %s of the hosts' CPU", false}, {"cost.queued_share", "waits for a core added %s to their work", false},
 	}},
+}
+
+func latencyPhrases(count, times string) []phrase {
+	return []phrase{
+		{count, "%s owed", false}, {times + ".p50", "to a tally p50 %s ms", false}, {times + ".p99", "p99 %s ms", false}, {times + ".max", "slowest %s ms", false},
+	}
+}
+
+func workPhrases(which, price string) []phrase {
+	return []phrase{
+		{"work.signed." + which, "each second %s blocks signed", false}, {"work.checked." + which, "%s signatures checked", false},
+		{"work.bundles_checked." + which, "%s bundles checked", false}, {"work.frames." + which, "%s frames", false},
+		{"work.bytes." + which, "%s bytes", false}, {price, "priced at %s core", false},
+	}
 }
 
 func summarize(p *plan.Plan, r *check.Result) string {

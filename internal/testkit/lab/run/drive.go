@@ -70,9 +70,6 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 			err = errors.Join(err, r.lastKill(ctx, saved))
 		}
 		r.fleet.Stop()
-		if r.Trace && ctx.Err() == nil {
-			err = errors.Join(err, r.explainTraces())
-		}
 	}
 	r.voting.Wait()
 	r.traffic.Wait()
@@ -129,13 +126,4 @@ func (r *run) endProfiles(ctx context.Context) error {
 	defer cancel()
 	r.fleet.AwaitProfiles(ctx)
 	return errors.Join(err, r.fleet.SetBusiestApart(filepath.Join(r.Out, ProfilesFolder)))
-}
-
-// explainTraces needs the hosts to have stopped.
-func (r *run) explainTraces() error {
-	explanation, err := trace.Explain(r.plan, r.time.Wall(0), r.fleet.TracePath)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(r.Out, TraceFile), []byte(explanation), 0o644)
 }

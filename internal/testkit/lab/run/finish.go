@@ -74,7 +74,7 @@ func (r *run) recordContainment(ctx context.Context) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, askLimit)
 		defer cancel()
-		answer, err := m.Operator.Hosts(ctx, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true}))
+		answer, err := m.Operator.Hosts(ctx, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true, Near: true}))
 		if err != nil {
 			return err
 		}

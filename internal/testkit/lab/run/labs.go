@@ -51,6 +51,8 @@ const (
 	stageKilled
 	// stageDone: it needs no other lab's hosts any more.
 	stageDone
+	// stageTraced: it needs no other lab's traces any more.
+	stageTraced
 	stages
 )
 
@@ -78,7 +80,7 @@ type labs struct {
 }
 
 // joinLabs starts listening for the other labs. Only those with the same run hash are heard.
-func joinLabs(s Spread, run keys.Hash, heard func(voting.Sighting)) (*labs, error) {
+func joinLabs(s Spread, run keys.Hash, heard func(voting.Sighting), tracePath func(host int) string) (*labs, error) {
 	l := &labs{self: s.Index, changed: make(chan struct{}), heardAt: map[int]time.Time{}, gone: make([]bool, max(1, len(s.Machines)))}
 	for i := range l.reached {
 		l.reached[i] = map[int]note{}
@@ -104,6 +106,7 @@ func joinLabs(s Spread, run keys.Hash, heard func(voting.Sighting)) (*labs, erro
 			l.arrive(n)
 		}
 	})
+	l.exchange.Offer(tracePath)
 	return l, nil
 }
 

@@ -111,13 +111,16 @@ func buildNetwork(p *plan.Plan, addresses []string, seed keys.Seed) (*setup.Netw
 }
 
 // Body returns a plan's network. Hosts, agents and authorities keep the plan's numbers.
+// It declares each link's rate and delay as they are before any event.
 func Body(p *plan.Plan, addresses []string) manifest.Body {
 	body := manifest.Body{Note: "A lab's network"}
 	for host, name := range p.Hosts {
 		body.Hosts = append(body.Hosts, manifest.Host{Name: name, Address: addresses[host]})
 	}
 	for _, l := range p.Links {
-		body.Links = append(body.Links, manifest.Link{A: manifest.HostID(l.A), B: manifest.HostID(l.B)})
+		link := manifest.Link{A: manifest.HostID(l.A), B: manifest.HostID(l.B)}
+		body.Links = append(body.Links, link)
+		body.Declare(link, manifest.Line{Rate: l.Rate, Delay: l.Delay, HasDelay: true})
 	}
 	for _, agent := range p.Agents {
 		body.Agents = append(body.Agents, manifest.Agent{Name: agent.Name, Host: manifest.HostID(agent.Host)})

@@ -60,7 +60,7 @@ type Options struct {
 	LogBudgetMiB int64
 	// Profile takes CPU and heap profiles of the hosts and the lab.
 	Profile bool
-	// Trace writes TraceFile, which says where the rounds' time went.
+	// Trace has the first machine write TraceFile, which says where the rounds' time went.
 	Trace  bool
 	Spread Spread
 	// Progress is told how the run is going.
@@ -135,7 +135,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		return err
 	}
 	r.director = director.New(r.directorConfig())
-	r.labs, err = joinLabs(o.Spread, r.network.Chain.Latest().Hash, func(s voting.Sighting) { r.director.Heard(s) })
+	r.labs, err = joinLabs(o.Spread, r.network.Chain.Latest().Hash, func(s voting.Sighting) { r.director.Heard(s) }, r.fleet.TracePath)
 	if err != nil {
 		return err
 	}
@@ -149,10 +149,15 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		return err
 	}
 	r.recordLost(where)
-	if err := history.Save(o.Out, s, r.recorder.Finish(end)); err != nil || o.Linger == nil {
+	switch err := history.Save(o.Out, s, r.recorder.Finish(end)); {
+	case err != nil:
 		return err
+	case o.Linger != nil:
+		return o.Linger()
+	case o.Trace:
+		return r.explainTraces(ctx, where)
 	}
-	return o.Linger()
+	return nil
 }
 
 // layOut places the hosts, and returns the seed of all keys. On several machines it comes from what the
@@ -164,7 +169,7 @@ func (r *run) layOut() (layout, keys.Seed, error) {
 	}
 	s, spread := *r.plan.Scenario, r.Spread
 	s.Path, spread.Index, spread.Start = "", 0, spread.Start.UTC()
-	common, encodeErr := json.Marshal([]any{s, spread})
+	common, encodeErr := json.Marshal([]any{s, spread, dilation.Factor()})
 	where, err := layOutSpread(r.plan, r.Spread)
 	return where, keys.Seed(keys.Sum(common)), errors.Join(encodeErr, err)
 }

@@ -31,11 +31,12 @@ type Event struct {
 	OneWay bool
 	// Flap is the period at which links go off and on, or zero.
 	Flap time.Duration
-	// By is the delay of SlowDisk and DelayRelay, and the jump of ShiftClock.
+	// By is the delay of SlowDisk and DelayRelay, the jump of ShiftClock, and the time between two hosts of ExposeSelf.
 	By time.Duration
-	// LinkDelay is negative, and LinkRate zero, where SlowLinks leaves a link's value alone.
+	// LinkDelay and LinkLoss are negative, and LinkRate zero, where SlowLinks leaves a link's value alone.
 	LinkDelay time.Duration
 	LinkRate  int64
+	LinkLoss  float64
 	// Share is the part of its packets or blocks that an attack touches.
 	Share float64
 	// Only is empty, or the one kind of traffic that DropRelay or DelayRelay touches. For StallRound it may be OnlyMotions.
@@ -55,12 +56,17 @@ const (
 
 	OnlyVotes     = "votes"
 	OnlyReplies   = "replies"
+	OnlyCalls     = "calls"
+	OnlyParcels   = "parcels"
+	OnlyDockets   = "dockets"
 	OnlyProofs    = "proofs"
 	OnlyMessages  = "messages"
 	OnlyMotions   = "motions"
 	OnlyHidden    = "hidden"
+	OnlySigned    = "signed"
 	OnlySearches  = "searches"
 	OnlySplinters = "splinters"
+	OnlyUnsigned  = "unsigned"
 )
 
 // Pick is a way to choose an event's hosts.
@@ -105,6 +111,7 @@ const (
 const (
 	EquivocateBallot Action = "equivocate-ballot"
 	ForgeVote        Action = "forge-vote"
+	ExposeSelf       Action = "expose-self"
 	EquivocateTally  Action = "equivocate-tally"
 	TamperRelay      Action = "tamper-relay"
 	InjectRelay      Action = "inject-relay"
@@ -140,7 +147,7 @@ var natures = map[Action]nature{
 	Kill: fault, Pause: fault, Partition: fault, CutLinks: fault, ResetLinks: fault, SlowDisk: fault,
 	SlowLinks: fault, ShiftClock: fault, FillDisk: fault, Clone: fault, Revoke: fault, Readmit: fault, Rotate: fault,
 
-	EquivocateBallot: provableAttack, ForgeVote: provableAttack, EquivocateTally: provableAttack,
+	EquivocateBallot: provableAttack, ForgeVote: provableAttack, EquivocateTally: provableAttack, ExposeSelf: provableAttack,
 	TamperRelay: provableAttack, InjectRelay: provableAttack, ForkLog: provableAttack,
 	BreakChain: provableAttack, FalsifyLog: provableAttack, FalseProof: provableAttack,
 

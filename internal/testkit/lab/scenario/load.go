@@ -101,6 +101,8 @@ func readMesh(t *table) Mesh {
 		LinkDelay:  get(t, "link_delay", 2*time.Millisecond, duration(0, time.Minute)),
 		LinkJitter: get(t, "link_jitter", 0, duration(0, time.Minute)),
 		LinkRate:   get(t, "link_rate", 100_000_000, rate),
+		LinkLoss:   get(t, "link_loss", 0, loss),
+		LossyUpTo:  get(t, "lossy_up_to", math.MaxInt64, rate),
 	}
 }
 
@@ -109,6 +111,9 @@ func readTopology(path string) (*topology.Topology, error) {
 	t, err := topology.Read(path)
 	if err != nil {
 		return nil, err
+	}
+	if t.BadLoss != nil {
+		return nil, t.BadLoss
 	}
 	g := t.Graph()
 	for host, name := range t.Names {
@@ -130,11 +135,18 @@ func readHosts(t *table) Hosts {
 func readVoting(t *table, hosts int) Voting {
 	defer t.refuseOtherKeys()
 	agents := get(t, "agents_per_authority", 300, whole(1, maxAgents))
+	placement := get(t, "placement", PlaceSpread, oneOf(PlaceSpread, PlaceRegional))
+	weights := get(t, "weights", WeightsEven, oneOf(WeightsEven, WeightsUneven))
+	usualHosts := min(300, agents, hosts)
+	if weights == WeightsUneven && placement == PlaceSpread {
+		usualHosts = hosts
+	}
 	v := Voting{
 		Authorities:        get(t, "authorities", 40, whole(0, topology.MaxNodes)),
 		AgentsPerAuthority: agents,
-		HostsPerAuthority:  get(t, "hosts_per_authority", min(300, agents, hosts), whole(1, topology.MaxNodes)),
-		Placement:          get(t, "placement", PlaceSpread, oneOf(PlaceSpread, PlaceRegional)),
+		HostsPerAuthority:  get(t, "hosts_per_authority", usualHosts, whole(1, topology.MaxNodes)),
+		Placement:          placement,
+		Weights:            weights,
 		Period:             get(t, "period", 2*time.Second, duration(10*time.Millisecond, time.Hour)),
 		Deadline:           get(t, "deadline", 2*time.Second, duration(10*time.Millisecond, time.Hour)),
 		Aligned:            get(t, "aligned", true, boolean),
@@ -150,7 +162,7 @@ func readVoting(t *table, hosts int) Voting {
 	switch {
 	case v.HostsPerAuthority > hosts:
 		t.fail("hosts_per_authority", "%d is more than the topology's %d hosts", v.HostsPerAuthority, hosts)
-	case v.HostsPerAuthority > agents:
+	case v.HostsPerAuthority > agents && weights == WeightsEven:
 		t.fail("hosts_per_authority", "%d is more than the %d agents that sit on them", v.HostsPerAuthority, agents)
 	case v.Authorities*agents > maxAgents:
 		t.fail("agents_per_authority", "%d authorities would have %d agents in all; the limit is %d",
@@ -171,6 +183,7 @@ func readTraffic(t *table) *Traffic {
 		Skew:          get(t, "skew", 0.8, number(0, 10)),
 		Burst:         get(t, "burst", 1, number(0, 1000)),
 		Expiry:        get(t, "expiry", 30*time.Second, duration(time.Millisecond, maxTime)),
+		FullLoadAt:    get(t, "full_load_at", 0, rate),
 	}
 	if traffic.FarShare > traffic.LocalShare {
 		t.fail("far_share", "%g is more than the local_share of %g that it is taken out of", traffic.FarShare, traffic.LocalShare)
@@ -215,7 +228,7 @@ func figuresLike(key string) string {
 			return "it has " + strings.Join(like, ", ")
 		}
 	}
-	return "its groups are rounds, twins, messages, quarantine, routing, cost and excuses"
+	return "its groups are rounds, twins, messages, quarantine, routing, links, cost, work and excuses"
 }
 
 var truthAsNumber = strings.NewReplacer("true", "1", "false", "0")

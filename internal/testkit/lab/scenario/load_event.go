@@ -100,7 +100,7 @@ func (e *Event) mostToPick(s *Scenario) (most int, what string) {
 		s.Voting.Authorities == 0 && (e.Pick == PickElectorate || e.Pick == PickNeighbours):
 		return s.Voting.Authorities, "authorities"
 	case e.Pick == PickElectorate:
-		return s.Voting.HostsPerAuthority, "hosts in an electorate"
+		return min(s.Voting.HostsPerAuthority, s.Voting.AgentsPerAuthority), "hosts in an electorate"
 	case e.Pick == PickCutVertices:
 		return len(mesh.Graph().CutVertices()), "cut vertices in the topology"
 	default:
@@ -118,7 +118,7 @@ func hostIn(mesh *topology.Topology) reader[int] {
 	}
 }
 
-var kindOfTraffic = oneOf(OnlyVotes, OnlyReplies, OnlyProofs, OnlyMessages)
+var kindOfTraffic = oneOf(OnlyVotes, OnlyReplies, OnlyCalls, OnlyParcels, OnlyProofs, OnlyMessages)
 
 // readExtras reads the keys that only some actions have.
 func (e *Event) readExtras(t *table) {
@@ -133,17 +133,24 @@ func (e *Event) readExtras(t *table) {
 		e.By = need(t, "by", duration(0, maxTime))
 	case DelayRelay:
 		e.By, e.Only = need(t, "by", duration(0, maxTime)), get(t, "only", "", kindOfTraffic)
+	case ExposeSelf:
+		e.By, e.Only = need(t, "by", duration(0, maxTime)), get(t, "only", "", oneOf(OnlySigned))
 	case StallRound:
 		e.Only = get(t, "only", "", oneOf(OnlyMotions, OnlyHidden))
 	case Exhaust:
 		e.Only = get(t, "only", "", oneOf(OnlySearches, OnlySplinters))
+	case Garbage:
+		e.Only = get(t, "only", "", oneOf(OnlyUnsigned))
+	case InjectRelay, Replay:
+		e.Only = get(t, "only", "", oneOf(OnlyDockets))
 	case ShiftClock:
 		e.By = get(t, "by", -5*time.Second, duration(-maxClockJump, maxClockJump))
 	case SlowLinks:
 		e.LinkDelay = get(t, "link_delay", -1, duration(0, time.Minute))
 		e.LinkRate = get(t, "link_rate", 0, rate)
-		if !t.has("link_delay") && !t.has("link_rate") {
-			t.fail("link_delay", "slow-links needs link_delay, link_rate or both")
+		e.LinkLoss = get(t, "link_loss", -1, loss)
+		if !t.has("link_delay") && !t.has("link_rate") && !t.has("link_loss") {
+			t.fail("link_delay", "slow-links needs link_delay, link_rate or link_loss")
 		}
 	case FalsifyLog:
 		e.Share = get(t, "share", 0.2, number(0, 1))

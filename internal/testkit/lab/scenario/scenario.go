@@ -46,6 +46,9 @@ type Mesh struct {
 	LinkJitter time.Duration
 	// LinkRate is in bits a second, each way.
 	LinkRate int64
+	// LinkLoss is the share of packets lost each way, on links no faster than LossyUpTo.
+	LinkLoss  float64
+	LossyUpTo int64
 }
 
 // Hosts describes the hardware of every host.
@@ -56,10 +59,12 @@ type Hosts struct {
 	SyncTime time.Duration
 }
 
-// Values of Voting.Placement and Voting.VotesBy.
+// Values of Voting.Placement, Voting.Weights and Voting.VotesBy.
 const (
 	PlaceSpread     = "spread"
 	PlaceRegional   = "regional"
+	WeightsEven     = "even"
+	WeightsUneven   = "uneven"
 	VotesAtRandom   = "random"
 	VotesByDistance = "distance"
 )
@@ -70,6 +75,7 @@ type Voting struct {
 	AgentsPerAuthority int
 	HostsPerAuthority  int
 	Placement          string
+	Weights            string
 	Period             time.Duration
 	Deadline           time.Duration
 	Aligned            bool
@@ -96,6 +102,8 @@ type Traffic struct {
 	Skew          float64
 	Burst         float64
 	Expiry        time.Duration
+	// FullLoadAt, unless 0, is the bits a second below which a flow shrinks with its widest path.
+	FullLoadAt int64
 }
 
 // Goal is one line of the [expect] section.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 const (
@@ -24,6 +26,7 @@ func parse(t *testing.T, text string, sets ...string) *Scenario {
 }
 
 func TestShippedScenariosLoad(t *testing.T) {
+	tooltest.Slow(t)
 	paths, err := filepath.Glob("../../../../scenarios/*.toml")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no scenarios: %v", err)

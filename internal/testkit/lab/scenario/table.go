@@ -131,6 +131,8 @@ func duration(low, high time.Duration) reader[time.Duration] {
 
 func rate(value any) (int64, error) { return topology.ParseRate(fmt.Sprint(value)) }
 
+func loss(value any) (float64, error) { return topology.ParseLoss(fmt.Sprint(value)) }
+
 func oneOf[T ~string](choices ...T) reader[T] {
 	return func(value any) (T, error) {
 		choice, _ := value.(string)

@@ -88,6 +88,7 @@ func (t *traces) accounts(zero time.Duration) (all []account) {
 			continue
 		}
 		a := account{roundID: id, opens: opens - zero}
+		opens += t.sources[id.opener].Behind // It keeps the schedule by its own clock.
 		a.legs = []leg{{step: quorum.CallMotion, host: id.opener, spent: spent{opening: calls[quorum.CallMotion].calls[0].at - opens}}}
 		for i, kind := range steps[:len(steps)-1] {
 			this, next := calls[kind], calls[steps[i+1]]

@@ -19,11 +19,18 @@ const hostsShown, roundsShown = 10, 5
 
 var stepNames = map[quorum.CallKind]string{quorum.CallMotion: "ballots", quorum.CallEndorse: "endorse", quorum.CallCommit: "commit"}
 
+// Source is where one host's events are.
+type Source struct {
+	Path string
+	// Behind is how far that host's clock is behind the one by which the run is explained.
+	Behind time.Duration
+}
+
 // Explain reads the file of each host, and returns tables for people. The run's measured part began at zero.
-func Explain(p *plan.Plan, zero time.Time, path func(host int) string) (string, error) {
-	t, err := load(p, path)
+func Explain(p *plan.Plan, zero time.Time, sources []Source) (string, error) {
+	t, err := load(p, sources)
 	if err != nil {
-		return "", fmt.Errorf("read the hosts' traces: %w", err)
+		return "", err
 	}
 	accounts := t.accounts(time.Duration(zero.UnixNano()))
 	slices.SortFunc(accounts, func(a, b account) int { return cmp.Compare(b.sum().total(), a.sum().total()) })

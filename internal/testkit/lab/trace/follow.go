@@ -55,8 +55,8 @@ type taking struct {
 
 // traces is what the hosts' files say. They are too large to keep, so each question takes another pass over them.
 type traces struct {
-	plan *plan.Plan
-	path func(host int) string
+	plan    *plan.Plan
+	sources []Source
 	// takings holds the frames taken from each link, by its two ends, in order.
 	takings map[[2]int][]taking
 	rounds  map[roundID]map[quorum.CallKind]*step
@@ -71,9 +71,9 @@ type answer struct {
 	step *step
 }
 
-func load(p *plan.Plan, path func(host int) string) (*traces, error) {
+func load(p *plan.Plan, sources []Source) (*traces, error) {
 	t := &traces{
-		plan: p, path: path, takings: map[[2]int][]taking{}, rounds: map[roundID]map[quorum.CallKind]*step{},
+		plan: p, sources: sources, takings: map[[2]int][]taking{}, rounds: map[roundID]map[quorum.CallKind]*step{},
 		replies: map[key][]answer{}, crossings: map[key][]crossing{},
 	}
 	for _, pass := range []func() error{t.readOrigins, t.readArrivals, t.readCrossings} {
@@ -85,8 +85,12 @@ func load(p *plan.Plan, path func(host int) string) (*traces, error) {
 }
 
 func (t *traces) scan(see func(host int, e *event)) error {
-	for host := range t.plan.Hosts {
-		if err := scan(t.path(host), func(e *event) { see(host, e) }); err != nil {
+	for host, source := range t.sources {
+		err := scan(source.Path, func(e *event) {
+			e.at += source.Behind
+			see(host, e)
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -52,13 +52,17 @@ func attach(env *core.Env, now func() time.Time, out io.Writer, build func() *no
 	n := build()
 	n.Relay.Passed.Watch(func(frame relay.Passage) {
 		t.took = true
-		t.note(event{kind: frameTaken, peer: int(frame.From), serial: frame.Height})
+		t.note(event{kind: frameTaken, peer: int(frame.From), serial: frame.Serial})
 	})
-	sign := n.Relay.Build
+	sign, written := n.Relay.Build, map[core.HostID]uint64{}
+	env.LinkUp.Watch(func(peer core.HostID) { written[peer] = 0 })
 	n.Relay.Build = func(draft *block.Draft) block.Built {
 		built := sign(draft) // First, since an intruder takes packets out.
 		for i := range draft.Slices {
-			t.noteFrame(&draft.Slices[i], built.Header.Height)
+			if slice := &draft.Slices[i]; !slice.Unsent && (!draft.Ahead || len(slice.Packets) > 0) {
+				written[slice.To]++
+				t.noteFrame(slice, written[slice.To])
+			}
 		}
 		return built
 	}
@@ -125,11 +129,16 @@ func routedReply(payload []byte) (gather.LoneReply, bool) {
 }
 
 func (t *tap) noteBundles(payload []byte) {
-	var b block.Bundle
-	for r := new(block.Parcel).Read(payload); r.Left() > 0; {
-		if b.Read(r); r.Err() != nil {
-			return
+	var it block.Item
+	var bundles []block.Bundle
+	for r := block.ReadParcel(payload); it.Read(r); {
+		for _, body := range it.Bodies {
+			if b, err := block.DecodeBundle(body); err == nil {
+				bundles = append(bundles, b)
+			}
 		}
+	}
+	for _, b := range bundles {
 		t.keys = append(t.keys, keyOf(b.Raw))
 		var replies gather.Entries
 		if b.Host == t.env.Self && replies.Decode(b.Payload) == nil {

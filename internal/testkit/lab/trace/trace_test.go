@@ -26,11 +26,14 @@ const think = 70 * time.Millisecond
 func traceRound(t *testing.T, edges string, attack intruder.Attack) (mesh *sim.Mesh, a account, took time.Duration, text string) {
 	dir := t.TempDir()
 	path := func(host int) string { return filepath.Join(dir, fmt.Sprint(host)) }
+	// Each host's machine has a clock of its own, but for the opener's, which is the protocol's too.
+	behind := func(host int) time.Duration { return time.Duration(host) * 30 * time.Millisecond }
+	var sources []Source
 	var x *intruder.Foothold
 	mesh = sim.New(sim.Options{Body: sim.Layout(edges), Seed: 1, Stopped: true, Build: func(env *core.Env) *node.Node {
 		file := tooltest.Must(os.Create(path(int(env.Self))))
 		t.Cleanup(func() { _ = file.Close() })
-		n := attach(env, env.Wall, file, func() *node.Node {
+		n := attach(env, func() time.Time { return env.Wall().Add(-behind(int(env.Self))) }, file, func() *node.Node {
 			f := intruder.Enter(env, func(intruder.Act) {})
 			if env.Manifest().Hosts[env.Self].Name == "x" {
 				x = f
@@ -53,6 +56,7 @@ func traceRound(t *testing.T, edges string, attack intruder.Attack) (mesh *sim.M
 	}
 	for _, h := range mesh.Hosts {
 		h.Start()
+		sources = append(sources, Source{path(int(h.ID)), behind(int(h.ID))})
 		p.Hosts = append(p.Hosts, m.Hosts[h.ID].Name)
 	}
 	mesh.Run(6 * time.Second)
@@ -63,11 +67,11 @@ func traceRound(t *testing.T, edges string, attack intruder.Attack) (mesh *sim.M
 	mesh.Host("a").Node.Rounds.Results.Watch(func(round.Result) { took = mesh.Now() - began })
 	tooltest.Must(mesh.Host("a").Propose(0, tally.Question{ID: "shed", Options: []string{"yes", "no"}}))
 	mesh.Run(3 * time.Second)
-	accounts := tooltest.Must(load(p, path)).accounts(time.Duration(sim.Epoch.UnixNano()))
+	accounts := tooltest.Must(load(p, sources)).accounts(time.Duration(sim.Epoch.UnixNano()))
 	if len(accounts) != 1 {
 		t.Fatalf("got %+v", accounts)
 	}
-	return mesh, accounts[0], took, tooltest.Must(Explain(p, sim.Epoch, path))
+	return mesh, accounts[0], took, tooltest.Must(Explain(p, sim.Epoch, sources))
 }
 
 func TestTheAccountOfARoundAddsUpAndNamesTheRelayThatHeldIt(t *testing.T) {

@@ -3,6 +3,7 @@ package voting
 import (
 	"context"
 	"strings"
+	"sync"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -18,6 +19,8 @@ type proposer struct {
 	id, host, authority int
 	agent               *client.Agent
 	standby             *Standby
+	// calls holds the context.CancelFunc of each slot's proposal, while the host has not answered it.
+	calls sync.Map
 }
 
 func newProposer(l *Load, id int, agent *client.Agent) *proposer {
@@ -61,6 +64,7 @@ func (p *proposer) propose(ctx context.Context) {
 		if p.standby.Proposes(slot) {
 			start(number)
 		}
+		p.agents.Go(func() { p.inspect(ctx, plan.Round{Authority: p.authority, Number: number}) })
 		if !p.Time.Reach(ctx, p.opens(number)+Review(p.Plan)) {
 			return
 		}
@@ -71,11 +75,30 @@ func (p *proposer) propose(ctx context.Context) {
 	}
 }
 
+// inspect takes back what was proposed ahead for the slot that a spoiled round needs.
+func (p *proposer) inspect(ctx context.Context, round plan.Round) {
+	slot := p.slotOf(round.Number)
+	if p.Time.Reach(ctx, p.opens(round.Number)+LastLook(p.Plan)) && p.standby.Inspect(round, slot, func() string { return p.result(ctx, slot).GetReason() }) {
+		if cancel, waits := p.calls.Load(p.slotOf(round.Number + p.Plan.SlotsInFlight())); waits {
+			cancel.(context.CancelFunc)()
+		}
+	}
+}
+
 func (p *proposer) unopened(ctx context.Context, slot uint64) bool {
+	result := p.result(ctx, slot)
+	return result != nil && result.GetMotion() == nil
+}
+
+// result returns what the host says of a slot, or nil if it does not answer soon.
+func (p *proposer) result(ctx context.Context, slot uint64) *client.Result {
 	ctx, cancel := context.WithTimeout(ctx, p.Plan.Scenario.Voting.Period/10)
 	defer cancel()
 	result, err := p.agent.Result(ctx, p.Plan.Authorities[p.authority].Name, slot)
-	return err == nil && result.GetMotion() == nil
+	if err != nil {
+		return nil
+	}
+	return result
 }
 
 // Overloaded reports whether a proposal was refused as more than the mesh can afford. The API carries that only in words.
@@ -86,15 +109,14 @@ func (p *proposer) try(ctx context.Context, round plan.Round) {
 	ctx, cancel := context.WithDeadline(ctx, p.Time.Wall(p.opens(round.Number)+WaitLimit(p.Plan)))
 	defer cancel()
 	attempt := history.Proposal{Round: round, Slot: p.slotOf(round.Number), Host: p.host, At: p.Time.Now()}
-	options, ordered := p.Plan.MotionOptions()
-	opening, err := p.agent.Propose(ctx, &client.Proposal{
-		Authority: p.Plan.Authorities[p.authority].Name,
-		Slot:      p.slotOf(round.Number),
-		Id:        tally.Dated(round.MotionID(), p.slotOf(round.Number)),
-		Body:      []byte(plan.MotionBody),
-		Options:   options,
-		Ordered:   ordered,
-	})
+	motion := p.standby.MotionFor(round)
+	opening, err := p.put(ctx, motion, attempt.Slot)
+	for (err != nil && motion != p.standby.MotionFor(round)) || (err == nil && motion != round && opening.GetSlot() < attempt.Slot) {
+		p.Time.Reach(ctx, p.Time.Now()+RepeatEvery)
+		motion = p.standby.MotionFor(round)
+		opening, err = p.put(ctx, motion, attempt.Slot)
+	}
+	attempt.Repeats = motion != round
 	if err != nil {
 		attempt.Error, attempt.Overloaded = err.Error(), Overloaded(err)
 	} else {
@@ -103,4 +125,20 @@ func (p *proposer) try(ctx context.Context, round plan.Round) {
 		p.Saw(Sighting{Kind: scenario.OnOpened, At: p.Time.Now(), Slot: slot, Host: p.host})
 	}
 	p.Recorder.Update(func(r *history.Record) { r.Proposals = append(r.Proposals, attempt) })
+}
+
+func (p *proposer) put(ctx context.Context, motion plan.Round, slot uint64) (*qmeshv1.ProposeResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.calls.Store(slot, cancel)
+	defer p.calls.Delete(slot)
+	options, ordered := p.Plan.MotionOptions()
+	return p.agent.Propose(ctx, &client.Proposal{
+		Authority: p.Plan.Authorities[p.authority].Name,
+		Slot:      slot,
+		Id:        tally.Dated(motion.MotionID(), p.slotOf(motion.Number)),
+		Body:      []byte(plan.MotionBody),
+		Options:   options,
+		Ordered:   ordered,
+	})
 }

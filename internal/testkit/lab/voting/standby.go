@@ -28,12 +28,16 @@ type Standby struct {
 	savedBy               int
 	proved                map[int]bool
 	asked                 map[uint64]bool
+	spoiled               map[plan.Round]bool
 }
 
 // NewStandby returns the rule for one of the plan's proposers, whose first round falls in firstSlot.
 func NewStandby(p *plan.Plan, agent int, firstSlot uint64) *Standby {
 	who := p.Agents[agent]
-	return &Standby{plan: p, who: who, lastGood: firstSlot - 1, acting: p.Authorities[who.Authority].Hosts[0], savedBy: -1, proved: map[int]bool{}, asked: map[uint64]bool{}}
+	return &Standby{
+		plan: p, who: who, lastGood: firstSlot - 1, acting: p.Authorities[who.Authority].Hosts[0], savedBy: -1,
+		proved: map[int]bool{}, asked: map[uint64]bool{}, spoiled: map[plan.Round]bool{},
+	}
 }
 
 // WaitLimit is how long a proposer tries to open a round. It gives up within the slot, so that the next is never held up.
@@ -45,6 +49,9 @@ func (s *Standby) Learned(slot uint64, verdict history.Verdict) {
 	defer s.mu.Unlock()
 	if verdict.State == history.Saved && slot > s.lastSaved {
 		s.lastSaved, s.savedBy = slot, verdict.Motion.Opener
+	}
+	if round, scheduled := s.plan.RoundOf(s.who.Authority, verdict.Motion.ID); scheduled && verdict.State == history.Saved {
+		delete(s.spoiled, round)
 	}
 	if slot > s.lastGood && s.satisfies(verdict) {
 		s.lastGood, s.acting = slot, verdict.Motion.Opener
@@ -103,7 +110,7 @@ func Review(p *plan.Plan) time.Duration { return p.Scenario.Voting.Period / 2 }
 // tally within a turn of the hosts, and when its host has seen nobody open the present slot.
 func (s *Standby) ProposesAhead(slot uint64, unopened func() bool) int {
 	voting, turn := s.plan.Scenario.Voting, uint64(len(s.plan.Authorities[s.who.Authority].Hosts))
-	slotsInFlight := uint64((voting.Deadline + voting.Period - 1) / voting.Period)
+	slotsInFlight := uint64(s.plan.SlotsInFlight())
 	s.mu.Lock()
 	lastGood, lastBad := s.lastGood, s.lastBad
 	s.mu.Unlock()

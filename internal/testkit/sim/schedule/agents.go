@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -79,12 +80,10 @@ func (a authority) proposeAny() {
 	a.Hosts[pick(a.Rand, a.spec().Openers...)].Do(func(n *node.Node) { a.propose(n, a.anyQuestion()) })
 }
 
-// propose tries for the present slot only. Most proposals find it taken.
+// propose waits in the host's queue for a third of a period at most. Most proposals find the present slot taken.
 func (a authority) propose(n *node.Node, q tally.Question) {
-	_, err := n.Rounds.Propose(a.id, q)
-	if busy, _ := errors.AsType[*round.BusyError](err); errors.Is(err, round.ErrAsksOthers) {
-		n.Env.After(busy.RetryAfter, func() { a.propose(n, q) })
-	}
+	p := &intake.Proposal{Proposal: round.Proposal{Authority: a.id, Question: q}, Until: n.Env.Now() + a.spec().Period/3, Done: func(round.Opened, error) {}}
+	n.Proposals.Add(p)
 }
 
 func (w *world) listAny() {

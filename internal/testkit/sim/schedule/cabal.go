@@ -100,7 +100,10 @@ func (c *cabal) attack() {
 		Only: pick(w.Rand, "", scenario.OnlyVotes, scenario.OnlyReplies, scenario.OnlyMessages),
 	}
 	if do == scenario.TamperRelay {
-		attack.Only = ""
+		attack.Only = pick(w.Rand, "", "", scenario.OnlyCalls, scenario.OnlyParcels)
+	}
+	if do == scenario.DropRelay && (c.reckless || w.overrun) && w.oneIn(2) { // It convicts its host if it stops before a cover.
+		attack.Do, attack.Only = string(scenario.Garbage), scenario.OnlyUnsigned
 	}
 	w.After(lasting, c.start(host, attack))
 }

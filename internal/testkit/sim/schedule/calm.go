@@ -239,7 +239,7 @@ func (a authority) contested(m *tally.Motion) bool {
 	return false
 }
 
-// closable reports whether healthy hosts can close a slot. Those that have restarted near it each need a quorum of the others.
+// closable reports whether healthy hosts can close a slot. Those that have restarted near it each need their referees.
 func (a authority) closable(healthy []core.HostID, slot uint64) bool {
 	// Clocks that were ahead, and leases, make a start count for some slots after it.
 	const near = 5 * time.Second
@@ -248,27 +248,9 @@ func (a authority) closable(healthy []core.HostID, slot uint64) bool {
 		return start <= 0 || a.past.lastStart[h] > 0 && a.past.lastStart[h]+near > start
 	})
 	return a.live(steady) || !slices.ContainsFunc(healthy, func(restarted core.HostID) bool {
-		return !slices.Contains(steady, restarted) && !a.live(without(healthy, restarted)) &&
-			(!a.everyTerm(healthy, func(s share) bool { return s.hosts == s.allHosts }) || a.outweighs(restarted, slot))
+		return !slices.Contains(steady, restarted) && (!a.live(healthy) || !a.everyTerm(without(healthy, restarted), share.referees)) &&
+			!a.everyTerm(healthy, func(s share) bool { return s.hosts == s.allHosts })
 	})
-}
-
-// outweighs reports whether nobody can speak for a restarted host in a slot: in a term that heard of the slot, it holds
-// over a third of the agents, and hosts with under a third are enough to bring it to two thirds of the hosts.
-func (a authority) outweighs(host core.HostID, slot uint64) bool {
-	for _, b := range a.ledger.books {
-		for set := 1; placeOf(b.Slot) == (place{a.id, slot}) && set < 1<<len(b.Manifest.Hosts); set++ {
-			own := b.share(func(h core.HostID) bool { return h == host })
-			if 3*own.agents <= own.allAgents {
-				break
-			}
-			rest := b.share(func(h core.HostID) bool { return h != host && set>>h&1 == 1 })
-			if rest.hosts > 0 && 3*rest.agents < rest.allAgents && 3*(rest.hosts+1) > 2*rest.allHosts {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // demandOutcomes is T3 and T2: every round up to a slot that a healthy host knows of is closed, and any host can read what was saved.

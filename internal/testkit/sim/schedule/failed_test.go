@@ -33,7 +33,7 @@ var onceFailed = []uint64{
 	1400045526, 1400159870, 1400166932, 1400176975, 1600089975, 1600130256, 1600170104,
 	1700034384, 1800001508, 1800001605, 1900000537, 1900011294, 1900018292,
 	2200012844, 2200076252, 2400006981,
-	3878,
+	3878, 91038428, 91054435, 91055770, 730130598,
 }
 
 func TestSchedulesThatOnceFailedKeepEveryPromise(t *testing.T) {
@@ -45,16 +45,5 @@ func TestSchedulesThatOnceFailedKeepEveryPromise(t *testing.T) {
 				t.Errorf("%v\nreplay it: go run ./cmd/qmesh-lab simulate --from %d --count 1 --trace", v, seed)
 			}
 		})
-	}
-}
-
-// The seeds above are the control.
-func TestSchedulesThatStillFailKeepEveryPromise(t *testing.T) {
-	tooltest.Heavy(t)
-	tooltest.ExpectFailure(t, "EL6", "L1 broken")
-	for _, seed := range []uint64{91038428, 91054435, 91055770} {
-		if v := schedule.Run(seed, schedule.Options{}).Violation; v != nil {
-			t.Error(v)
-		}
 	}
 }

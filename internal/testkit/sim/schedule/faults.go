@@ -115,8 +115,6 @@ func (w *world) blackout() {
 	}
 }
 
-func (w *world) mayForget(host core.HostID) bool { return host == w.forgetful || w.faulty(host) }
-
 // rollBack takes a backup, or restores one.
 func (w *world) rollBack() {
 	h := w.Hosts[pick(w.Rand, append(slices.Clip(w.unsteady), w.forgetful)...)]

@@ -93,15 +93,14 @@ func (a authority) settled(healthy []core.HostID) []core.HostID {
 	return slices.DeleteFunc(slices.Clone(healthy), func(h core.HostID) bool { return a.past.lastStart[h] > 0 && !a.refereed(h, sound, healthy) })
 }
 
-// refereed reports whether in each term all who are left are healthy, or the sound others share a third of it with every quorum.
+// refereed reports whether in each term all who are left are healthy, or the sound others share a third of its hosts with every quorum.
 func (a authority) refereed(host core.HostID, sound, healthy []core.HostID) bool {
-	meets := func(part, all int) bool { return 3*(part-(all-1)/3) >= all }
 	return !slices.ContainsFunc(a.chain.Terms(a.id), func(term uint64) bool {
 		b := a.ledger.book(tally.Slot{Authority: a.id, Term: term})
 		absent := b.share(func(h core.HostID) bool { return a.chain.Latest().Active(h) && !slices.Contains(healthy, h) })
 		s := b.share(func(h core.HostID) bool { return h != host && slices.Contains(sound, h) })
 		withHost := b.share(func(h core.HostID) bool { return h == host || slices.Contains(sound, h) })
-		suffice := s.quorum() || (withHost.quorum() && meets(s.hosts, s.allHosts) && meets(s.agents, s.allAgents))
+		suffice := withHost.quorum() && s.referees()
 		return term >= a.since && absent.hosts > 0 && !suffice
 	})
 }

@@ -34,8 +34,6 @@ type ledger struct {
 	spentFar map[manifest.AuthorityID][]core.HostID
 	// claims holds the hosts that have claimed each slot.
 	claims map[place][]core.HostID
-	// firstAsked holds when an opener's call for an endorsement first came to each host in time.
-	firstAsked map[asked]time.Duration
 	// shown holds the motion that each honest host has shown its agents in each slot.
 	shown map[hostSlot]keys.Hash
 }
@@ -110,15 +108,10 @@ func describe(v *tally.Value) string {
 	return "failure"
 }
 
-type asked struct {
-	host core.HostID
-	*question
-}
-
 func newLedger(w *world) *ledger {
 	return &ledger{
 		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Hash]bool{}, unused: map[hostSlot]bool{},
-		firstAsked: map[asked]time.Duration{}, shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, spentFar: map[manifest.AuthorityID][]core.HostID{},
+		shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, spentFar: map[manifest.AuthorityID][]core.HostID{},
 	}
 }
 
@@ -149,7 +142,7 @@ func (l *ledger) overhear(env *core.Env, p intruder.Parcel) {
 	}
 	if message, call := intruder.CallIn(p.Port, p.Payload); call != nil {
 		if w.Trace != nil && message.Attempt == 0 {
-			w.tell("host %d calls %v: kind %d, slot %v, view %d, rank %d, %d nonces", env.Self, slices.Collect(message.Audience.All()), call.Kind, call.Slot, call.View, call.Rank, len(call.Nonces))
+			w.tell("host %d calls %v: kind %d, slot %v, view %d, rank %d, %d nonces", env.Self, slices.Collect(message.Addressees(env.Manifest()).All()), call.Kind, call.Slot, call.View, call.Rank, len(call.Nonces))
 		}
 		l.noteCall(env, call)
 	}
@@ -251,9 +244,6 @@ func (l *ledger) arrives(env *core.Env, p core.Packet) {
 	if c != nil && c.Kind == quorum.CallEndorse && c.View == 0 {
 		if b := l.book(c.Slot); b != nil && env.Wall().Before(c.Value.Motion.Opened.Add(b.Deadline)) {
 			q := b.ask(c, question{digest: b.EndorseDigest(0, c.Value.Hash())})
-			if !q.inTime.Has(int(env.Self)) {
-				l.firstAsked[asked{env.Self, q}] = l.w.Now()
-			}
 			q.inTime.Add(int(env.Self))
 		}
 	}

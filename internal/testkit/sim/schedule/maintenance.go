@@ -146,6 +146,9 @@ func (w *world) replaceDisk(h *sim.Host, others []core.HostID) bool {
 	if slices.ContainsFunc(w.authorities(), func(a authority) bool { return !a.live(others) }) || !w.joined(append(slices.Clip(others), h.ID)) {
 		return false
 	}
+	if !w.mayForget(h.ID) && !w.bearsLostDisks(&w.chain.Latest().Body) {
+		return false
+	}
 	unrefereed := func(a authority) bool {
 		copying := func(other core.HostID) bool { return w.Hosts[other].Node.Rounds.History.Log(a.id).CatchingUp() }
 		return !a.live(a.settled(others)) && slices.ContainsFunc(others, copying)

@@ -75,7 +75,7 @@ type cast struct {
 	colluders []core.HostID
 	// unsteady hosts are honest, but count towards f: they are cloned, and their disks and clocks go back together.
 	unsteady []core.HostID
-	// forgetful is the one host that may lose its disk without counting towards f. Its clock stays right.
+	// forgetful is the one host that may lose its disk without counting towards f hosts. Its clock stays right.
 	forgetful core.HostID
 	// overrun says that the colluders are not bounded, so that only Q1, Q2 and the messages' promises hold.
 	overrun bool
@@ -117,10 +117,24 @@ func (c *cast) faulty(host core.HostID) bool {
 	return c.colludes(host) || slices.Contains(c.unsteady, host)
 }
 
-// tolerated reports whether the faulty are under a third of each electorate by hosts or by agents, which is enough for safety.
+func (c *cast) mayForget(host core.HostID) bool { return host == c.forgetful || c.faulty(host) }
+
+// tolerated reports whether the faulty are under a third of each electorate by hosts, or by agents with the forgetful one among them.
 func (c *cast) tolerated(body *manifest.Body) bool {
 	for id := range body.Authorities {
-		if s := shareOf(body, manifest.AuthorityID(id), c.faulty); 3*s.hosts >= s.allHosts && 3*s.agents >= s.allAgents {
+		s := shareOf(body, manifest.AuthorityID(id), c.faulty)
+		withForgetful := shareOf(body, manifest.AuthorityID(id), c.mayForget)
+		if 3*s.hosts >= s.allHosts && 3*withForgetful.agents >= s.allAgents {
+			return false
+		}
+	}
+	return true
+}
+
+// bearsLostDisks reports whether the faulty are under a third of each electorate by hosts, so that any disks may be replaced in turn.
+func (c *cast) bearsLostDisks(body *manifest.Body) bool {
+	for id := range body.Authorities {
+		if s := shareOf(body, manifest.AuthorityID(id), c.faulty); 3*s.hosts >= s.allHosts {
 			return false
 		}
 	}
@@ -143,6 +157,9 @@ func shareOf(body *manifest.Body, id manifest.AuthorityID, chosen func(core.Host
 	s.hosts, s.allHosts, s.allAgents = some.Count(), all.Count(), len(body.Authorities[id].Voters)
 	return s
 }
+
+// referees reports whether it has a third of the hosts in common with every quorum.
+func (s share) referees() bool { return 3*(s.hosts-(s.allHosts-1)/3) >= s.allHosts }
 
 func (b *book) share(chosen func(core.HostID) bool) share {
 	return shareOf(&b.Manifest.Body, b.Slot.Authority, chosen)

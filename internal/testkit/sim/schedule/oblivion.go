@@ -90,7 +90,7 @@ func (o *oblivion) bareQuorum(opener core.HostID) (quorum, absent []core.HostID)
 func (o *oblivion) drawLiars(quorum []core.HostID) (honest []core.HostID) {
 	for _, host := range quorum {
 		with := o.cast
-		if with.unsteady = append(slices.Clip(with.unsteady), host); with.tolerated(&o.chain.Latest().Body) {
+		if with.unsteady = append(slices.Clip(with.unsteady), host); with.bearsLostDisks(&o.chain.Latest().Body) {
 			o.cast = with
 		} else {
 			honest = append(honest, host)

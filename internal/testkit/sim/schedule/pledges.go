@@ -164,20 +164,19 @@ func (l *ledger) checkEndorsement(env *core.Env, b *book, q *question) {
 	if !q.inTime.Has(int(env.Self)) {
 		l.w.broke("T3", "host %d endorsed in slot %d after the deadline", env.Self, b.Slot.Number)
 	}
-	for _, host := range counted(b, q.call.Value) {
-		if _, since, ok := env.Standing.Convicted(b.Manifest.Hosts[host].Key); ok && since >= 0 && env.Now()-since > l.mostAge(env, b, q) {
-			l.w.broke("T1", "host %d endorsed a tally that counts host %d, whose proof it had long held", env.Self, host)
-		}
+	v := q.call.Value
+	hosts := counted(b, v)
+	culprits := slices.DeleteFunc(slices.Clone(hosts), func(host core.HostID) bool {
+		_, _, convicted := env.Standing.Convicted(b.Manifest.Hosts[host].Key)
+		return !convicted && !env.Standing.Quarantined(host)
+	})
+	if len(culprits) == 0 {
+		return
 	}
-}
-
-// mostAge returns how long ago at most a round opened, by the clock of a voter that endorses its tally.
-func (l *ledger) mostAge(env *core.Env, b *book, q *question) time.Duration {
-	// It opened less than a deadline before the call came, and no fault holds a reply for more than three slots.
-	longest := b.Deadline + 3*b.Period
-	if l.w.outcomes.clockJumps[env.Self] > 0 {
-		return longest
+	l.w.count("tallies endorsed that can spare their culprits")
+	with, without := verdictOf(b, v), verdictOf(b, v, culprits...)
+	without.AtMost = with.AtMost // Nobody acts on it.
+	if with != without || !b.share(func(h core.HostID) bool { return slices.Contains(hosts, h) && !slices.Contains(culprits, h) }).quorum() {
+		l.w.broke("T1", "host %d endorsed a tally that needs hosts %v, whose proofs it holds", env.Self, culprits)
 	}
-	// An opener may date its motion ahead, and a proof that comes after the call cannot stop an answer that waits for the disk.
-	return min(longest, max(env.Wall().Sub(q.call.Value.Motion.Opened)+rightClocksDiffer, l.w.Now()-l.firstAsked[asked{env.Self, q}]))
 }

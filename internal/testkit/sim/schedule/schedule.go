@@ -141,6 +141,7 @@ func Run(seed uint64, options Options) (report Report) {
 	w.playSiege()
 	w.retryKeys()
 	w.playRelocation()
+	w.playQueue()
 	return w.report
 }
 

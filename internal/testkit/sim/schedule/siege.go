@@ -17,7 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// One schedule in siegeOneIn ends with a siege.
+// One schedule in siegeOneIn ends with a siege, and one of as many others with a siege of dockets.
 const siegeOneIn = 7
 
 // siege is a mesh of its own with no accidents, where nothing excuses the harm of an attack. Hosts whose names begin with x collude.
@@ -31,11 +31,13 @@ type siege struct {
 }
 
 func (w *world) playSiege() {
-	if w.seed%siegeOneIn != 3 {
+	s := &siege{w: w, random: rand.New(rand.NewPCG(w.chance, 2)), footholds: map[core.HostID]*intruder.Foothold{}, saved: map[uint64]keys.Hash{}}
+	forms := []func(){s.searches, s.splinters, s.hiddenMotion, s.changedVotes, s.changedAhead, s.neverSigned}
+	if w.seed%siegeOneIn == 5 {
+		forms = []func(){s.falseDockets, s.abusedDockets}
+	} else if w.seed%siegeOneIn != 3 {
 		return
 	}
-	s := &siege{w: w, random: rand.New(rand.NewPCG(w.chance, 2)), footholds: map[core.HostID]*intruder.Foothold{}, saved: map[uint64]keys.Hash{}}
-	forms := []func(){s.searches, s.splinters, s.hiddenMotion, s.changedVotes}
 	w.tell("a siege begins, with a clock of its own")
 	forms[w.seed/siegeOneIn%uint64(len(forms))]()
 	for _, h := range s.Hosts {
@@ -140,13 +142,23 @@ func (s *siege) splinters() {
 	s.demandRound()
 }
 
-// hiddenMotion convicts a voter just after the opener has dated its motion.
+// hiddenMotion convicts a voter just after the opener has dated its motion. Either the quorum or the winner needs that voter.
 func (s *siege) hiddenMotion() {
 	deadline := time.Duration(10+s.random.IntN(10)) * time.Second
 	s.begin(honestSquare+"e-a e-c x0-a x0-c x0-x1 x1-b", "x0", deadline)
 	culprit := s.Host("x1").ID
+	if s.random.IntN(2) == 0 {
+		s.Partition(s.Host("d").ID, s.Host("e").ID)
+	} else {
+		for _, name := range []string{"c", "d", "e"} {
+			n := s.Host(name).Node
+			n.Rounds.Motions.Watch(func(open round.Open) {
+				n.Env.After(0, func() { n.Rounds.Vote(open.Agents[0], 0, open.Motion.Slot.Number, 1) })
+			})
+		}
+	}
 	s.Host("a").Node.Rounds.Results.Watch(func(r round.Result) {
-		if r.State == round.Saved && r.Count.Members.Has(int(culprit)) {
+		if r.State == round.Saved && r.Count.Members.Has(int(culprit)) && r.Count.Winner != tally.Undecided {
 			s.w.broke("T1", "in the siege, a hidden motion's tally counts culprit %d", culprit)
 		}
 	})

@@ -78,11 +78,14 @@ func (o *outcomes) checkVerdict(env *core.Env, r round.Result) {
 	}
 }
 
-// verdictOf works out a tally's verdict the slow way.
-func verdictOf(b *book, v *tally.Value) tally.Verdict {
+// verdictOf works out a tally's verdict the slow way, with some hosts taken as absent.
+func verdictOf(b *book, v *tally.Value, absent ...core.HostID) tally.Verdict {
 	var cast []int
 	unknown := len(b.Voters)
-	choices(b, v, func(_ manifest.AgentID, choice int) {
+	choices(b, v, func(agent manifest.AgentID, choice int) {
+		if slices.Contains(absent, b.Manifest.Agents[agent].Host) {
+			return
+		}
 		if choice >= 0 {
 			cast = append(cast, choice)
 		}

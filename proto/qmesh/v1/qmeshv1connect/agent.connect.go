@@ -47,6 +47,9 @@ const (
 	AgentServiceGetResultProcedure = "/qmesh.v1.AgentService/GetResult"
 	// AgentServiceListSlotsProcedure is the fully-qualified name of the AgentService's ListSlots RPC.
 	AgentServiceListSlotsProcedure = "/qmesh.v1.AgentService/ListSlots"
+	// AgentServiceChallengeVotersProcedure is the fully-qualified name of the AgentService's
+	// ChallengeVoters RPC.
+	AgentServiceChallengeVotersProcedure = "/qmesh.v1.AgentService/ChallengeVoters"
 	// AgentServiceExportProcedure is the fully-qualified name of the AgentService's Export RPC.
 	AgentServiceExportProcedure = "/qmesh.v1.AgentService/Export"
 	// AgentServiceSessionProcedure is the fully-qualified name of the AgentService's Session RPC.
@@ -71,6 +74,8 @@ type AgentServiceClient interface {
 	GetResult(context.Context, *connect.Request[v1.GetResultRequest]) (*connect.Response[v1.Result], error)
 	// ListSlots gives the state of each of an authority's slots in a range.
 	ListSlots(context.Context, *connect.Request[v1.ListSlotsRequest]) (*connect.Response[v1.ListSlotsResponse], error)
+	// ChallengeVoters returns the voters' signed word on which slots may hold a tally, so that this host can hide none.
+	ChallengeVoters(context.Context, *connect.Request[v1.Challenge]) (*connect.Response[v1.Testimonies], error)
 	// Export returns the manifests, with an outcome or a host's alarms. As JSON, that is a file for `qmesh verify`.
 	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error)
 	// Session carries the votes, proposals and events of any number of agents in batches.
@@ -132,6 +137,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListSlots")),
 			connect.WithClientOptions(opts...),
 		),
+		challengeVoters: connect.NewClient[v1.Challenge, v1.Testimonies](
+			httpClient,
+			baseURL+AgentServiceChallengeVotersProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ChallengeVoters")),
+			connect.WithClientOptions(opts...),
+		),
 		export: connect.NewClient[v1.ExportRequest, v1.Bundle](
 			httpClient,
 			baseURL+AgentServiceExportProcedure,
@@ -149,15 +160,16 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	describe  *connect.Client[v1.DescribeRequest, v1.DescribeResponse]
-	propose   *connect.Client[v1.ProposeRequest, v1.ProposeResponse]
-	vote      *connect.Client[v1.VoteRequest, v1.VoteResponse]
-	poll      *connect.Client[v1.FollowRequest, v1.Events]
-	follow    *connect.Client[v1.FollowRequest, v1.Events]
-	getResult *connect.Client[v1.GetResultRequest, v1.Result]
-	listSlots *connect.Client[v1.ListSlotsRequest, v1.ListSlotsResponse]
-	export    *connect.Client[v1.ExportRequest, v1.Bundle]
-	session   *connect.Client[v1.Calls, v1.Replies]
+	describe        *connect.Client[v1.DescribeRequest, v1.DescribeResponse]
+	propose         *connect.Client[v1.ProposeRequest, v1.ProposeResponse]
+	vote            *connect.Client[v1.VoteRequest, v1.VoteResponse]
+	poll            *connect.Client[v1.FollowRequest, v1.Events]
+	follow          *connect.Client[v1.FollowRequest, v1.Events]
+	getResult       *connect.Client[v1.GetResultRequest, v1.Result]
+	listSlots       *connect.Client[v1.ListSlotsRequest, v1.ListSlotsResponse]
+	challengeVoters *connect.Client[v1.Challenge, v1.Testimonies]
+	export          *connect.Client[v1.ExportRequest, v1.Bundle]
+	session         *connect.Client[v1.Calls, v1.Replies]
 }
 
 // Describe calls qmesh.v1.AgentService.Describe.
@@ -195,6 +207,11 @@ func (c *agentServiceClient) ListSlots(ctx context.Context, req *connect.Request
 	return c.listSlots.CallUnary(ctx, req)
 }
 
+// ChallengeVoters calls qmesh.v1.AgentService.ChallengeVoters.
+func (c *agentServiceClient) ChallengeVoters(ctx context.Context, req *connect.Request[v1.Challenge]) (*connect.Response[v1.Testimonies], error) {
+	return c.challengeVoters.CallUnary(ctx, req)
+}
+
 // Export calls qmesh.v1.AgentService.Export.
 func (c *agentServiceClient) Export(ctx context.Context, req *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error) {
 	return c.export.CallUnary(ctx, req)
@@ -223,6 +240,8 @@ type AgentServiceHandler interface {
 	GetResult(context.Context, *connect.Request[v1.GetResultRequest]) (*connect.Response[v1.Result], error)
 	// ListSlots gives the state of each of an authority's slots in a range.
 	ListSlots(context.Context, *connect.Request[v1.ListSlotsRequest]) (*connect.Response[v1.ListSlotsResponse], error)
+	// ChallengeVoters returns the voters' signed word on which slots may hold a tally, so that this host can hide none.
+	ChallengeVoters(context.Context, *connect.Request[v1.Challenge]) (*connect.Response[v1.Testimonies], error)
 	// Export returns the manifests, with an outcome or a host's alarms. As JSON, that is a file for `qmesh verify`.
 	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error)
 	// Session carries the votes, proposals and events of any number of agents in batches.
@@ -280,6 +299,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ListSlots")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceChallengeVotersHandler := connect.NewUnaryHandler(
+		AgentServiceChallengeVotersProcedure,
+		svc.ChallengeVoters,
+		connect.WithSchema(agentServiceMethods.ByName("ChallengeVoters")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceExportHandler := connect.NewUnaryHandler(
 		AgentServiceExportProcedure,
 		svc.Export,
@@ -308,6 +333,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceGetResultHandler.ServeHTTP(w, r)
 		case AgentServiceListSlotsProcedure:
 			agentServiceListSlotsHandler.ServeHTTP(w, r)
+		case AgentServiceChallengeVotersProcedure:
+			agentServiceChallengeVotersHandler.ServeHTTP(w, r)
 		case AgentServiceExportProcedure:
 			agentServiceExportHandler.ServeHTTP(w, r)
 		case AgentServiceSessionProcedure:
@@ -347,6 +374,10 @@ func (UnimplementedAgentServiceHandler) GetResult(context.Context, *connect.Requ
 
 func (UnimplementedAgentServiceHandler) ListSlots(context.Context, *connect.Request[v1.ListSlotsRequest]) (*connect.Response[v1.ListSlotsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AgentService.ListSlots is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ChallengeVoters(context.Context, *connect.Request[v1.Challenge]) (*connect.Response[v1.Testimonies], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AgentService.ChallengeVoters is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error) {

@@ -35,11 +35,21 @@ const (
 const (
 	// DispatchServiceOrderProcedure is the fully-qualified name of the DispatchService's Order RPC.
 	DispatchServiceOrderProcedure = "/qmesh.v1.DispatchService/Order"
+	// DispatchServiceDirectProcedure is the fully-qualified name of the DispatchService's Direct RPC.
+	DispatchServiceDirectProcedure = "/qmesh.v1.DispatchService/Direct"
 	// DispatchServiceSheddingProcedure is the fully-qualified name of the DispatchService's Shedding
 	// RPC.
 	DispatchServiceSheddingProcedure = "/qmesh.v1.DispatchService/Shedding"
 	// DispatchServiceOutagesProcedure is the fully-qualified name of the DispatchService's Outages RPC.
 	DispatchServiceOutagesProcedure = "/qmesh.v1.DispatchService/Outages"
+	// DispatchServiceAcknowledgeProcedure is the fully-qualified name of the DispatchService's
+	// Acknowledge RPC.
+	DispatchServiceAcknowledgeProcedure = "/qmesh.v1.DispatchService/Acknowledge"
+	// DispatchServiceReportsProcedure is the fully-qualified name of the DispatchService's Reports RPC.
+	DispatchServiceReportsProcedure = "/qmesh.v1.DispatchService/Reports"
+	// DispatchServiceSignWordProcedure is the fully-qualified name of the DispatchService's SignWord
+	// RPC.
+	DispatchServiceSignWordProcedure = "/qmesh.v1.DispatchService/SignWord"
 )
 
 // DispatchServiceClient is a client for the qmesh.v1.DispatchService service.
@@ -47,10 +57,20 @@ type DispatchServiceClient interface {
 	// Order plans an order, and gives it if asked to. It takes a dispatcher's credential, and returns once the first step is saved.
 	// The order replaces the authority's last. The dispatchers' hosts then carry it out by themselves.
 	Order(context.Context, *connect.Request[v1.OrderRequest]) (*connect.Response[v1.OrderResponse], error)
+	// Direct gives a directive, which outlasts all orders. It takes a dispatcher's credential, and returns once the gateways have confirmed it or had their time.
+	// After FAILED_PRECONDITION it is not saved. After ABORTED, or with no answer, it may still take effect.
+	Direct(context.Context, *connect.Request[v1.DirectRequest]) (*connect.Response[v1.DirectResponse], error)
 	// Shedding says what is ordered, and what is off.
 	Shedding(context.Context, *connect.Request[v1.SheddingRequest]) (*connect.Response[v1.SheddingResponse], error)
 	// Outages lists the times for which orders have had feeders off, as this host has seen them.
 	Outages(context.Context, *connect.Request[v1.OutagesRequest]) (*connect.Response[v1.OutagesResponse], error)
+	// Acknowledge ends this host's reminders of feeders that have failed to open. It takes a dispatcher's credential.
+	Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error)
+	// Reports streams the gateways' reports to the calling dispatcher, from the last few seconds on, if the host itself is the receiver of its messages.
+	// Otherwise it fails with FAILED_PRECONDITION, and they can be received as messages.
+	Reports(context.Context, *connect.Request[v1.ReportsRequest]) (*connect.ServerStreamForClient[v1.ReportsResponse], error)
+	// SignWord has any host sign, in the calling agent's name, a gateway's word that no step has its feeders off. See spec/dispatch.md.
+	SignWord(context.Context, *connect.Request[v1.SignWordRequest]) (*connect.Response[v1.SignWordResponse], error)
 }
 
 // NewDispatchServiceClient constructs a client for the qmesh.v1.DispatchService service. By
@@ -70,6 +90,12 @@ func NewDispatchServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(dispatchServiceMethods.ByName("Order")),
 			connect.WithClientOptions(opts...),
 		),
+		direct: connect.NewClient[v1.DirectRequest, v1.DirectResponse](
+			httpClient,
+			baseURL+DispatchServiceDirectProcedure,
+			connect.WithSchema(dispatchServiceMethods.ByName("Direct")),
+			connect.WithClientOptions(opts...),
+		),
 		shedding: connect.NewClient[v1.SheddingRequest, v1.SheddingResponse](
 			httpClient,
 			baseURL+DispatchServiceSheddingProcedure,
@@ -82,19 +108,46 @@ func NewDispatchServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(dispatchServiceMethods.ByName("Outages")),
 			connect.WithClientOptions(opts...),
 		),
+		acknowledge: connect.NewClient[v1.AcknowledgeRequest, v1.AcknowledgeResponse](
+			httpClient,
+			baseURL+DispatchServiceAcknowledgeProcedure,
+			connect.WithSchema(dispatchServiceMethods.ByName("Acknowledge")),
+			connect.WithClientOptions(opts...),
+		),
+		reports: connect.NewClient[v1.ReportsRequest, v1.ReportsResponse](
+			httpClient,
+			baseURL+DispatchServiceReportsProcedure,
+			connect.WithSchema(dispatchServiceMethods.ByName("Reports")),
+			connect.WithClientOptions(opts...),
+		),
+		signWord: connect.NewClient[v1.SignWordRequest, v1.SignWordResponse](
+			httpClient,
+			baseURL+DispatchServiceSignWordProcedure,
+			connect.WithSchema(dispatchServiceMethods.ByName("SignWord")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // dispatchServiceClient implements DispatchServiceClient.
 type dispatchServiceClient struct {
-	order    *connect.Client[v1.OrderRequest, v1.OrderResponse]
-	shedding *connect.Client[v1.SheddingRequest, v1.SheddingResponse]
-	outages  *connect.Client[v1.OutagesRequest, v1.OutagesResponse]
+	order       *connect.Client[v1.OrderRequest, v1.OrderResponse]
+	direct      *connect.Client[v1.DirectRequest, v1.DirectResponse]
+	shedding    *connect.Client[v1.SheddingRequest, v1.SheddingResponse]
+	outages     *connect.Client[v1.OutagesRequest, v1.OutagesResponse]
+	acknowledge *connect.Client[v1.AcknowledgeRequest, v1.AcknowledgeResponse]
+	reports     *connect.Client[v1.ReportsRequest, v1.ReportsResponse]
+	signWord    *connect.Client[v1.SignWordRequest, v1.SignWordResponse]
 }
 
 // Order calls qmesh.v1.DispatchService.Order.
 func (c *dispatchServiceClient) Order(ctx context.Context, req *connect.Request[v1.OrderRequest]) (*connect.Response[v1.OrderResponse], error) {
 	return c.order.CallUnary(ctx, req)
+}
+
+// Direct calls qmesh.v1.DispatchService.Direct.
+func (c *dispatchServiceClient) Direct(ctx context.Context, req *connect.Request[v1.DirectRequest]) (*connect.Response[v1.DirectResponse], error) {
+	return c.direct.CallUnary(ctx, req)
 }
 
 // Shedding calls qmesh.v1.DispatchService.Shedding.
@@ -107,15 +160,40 @@ func (c *dispatchServiceClient) Outages(ctx context.Context, req *connect.Reques
 	return c.outages.CallUnary(ctx, req)
 }
 
+// Acknowledge calls qmesh.v1.DispatchService.Acknowledge.
+func (c *dispatchServiceClient) Acknowledge(ctx context.Context, req *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error) {
+	return c.acknowledge.CallUnary(ctx, req)
+}
+
+// Reports calls qmesh.v1.DispatchService.Reports.
+func (c *dispatchServiceClient) Reports(ctx context.Context, req *connect.Request[v1.ReportsRequest]) (*connect.ServerStreamForClient[v1.ReportsResponse], error) {
+	return c.reports.CallServerStream(ctx, req)
+}
+
+// SignWord calls qmesh.v1.DispatchService.SignWord.
+func (c *dispatchServiceClient) SignWord(ctx context.Context, req *connect.Request[v1.SignWordRequest]) (*connect.Response[v1.SignWordResponse], error) {
+	return c.signWord.CallUnary(ctx, req)
+}
+
 // DispatchServiceHandler is an implementation of the qmesh.v1.DispatchService service.
 type DispatchServiceHandler interface {
 	// Order plans an order, and gives it if asked to. It takes a dispatcher's credential, and returns once the first step is saved.
 	// The order replaces the authority's last. The dispatchers' hosts then carry it out by themselves.
 	Order(context.Context, *connect.Request[v1.OrderRequest]) (*connect.Response[v1.OrderResponse], error)
+	// Direct gives a directive, which outlasts all orders. It takes a dispatcher's credential, and returns once the gateways have confirmed it or had their time.
+	// After FAILED_PRECONDITION it is not saved. After ABORTED, or with no answer, it may still take effect.
+	Direct(context.Context, *connect.Request[v1.DirectRequest]) (*connect.Response[v1.DirectResponse], error)
 	// Shedding says what is ordered, and what is off.
 	Shedding(context.Context, *connect.Request[v1.SheddingRequest]) (*connect.Response[v1.SheddingResponse], error)
 	// Outages lists the times for which orders have had feeders off, as this host has seen them.
 	Outages(context.Context, *connect.Request[v1.OutagesRequest]) (*connect.Response[v1.OutagesResponse], error)
+	// Acknowledge ends this host's reminders of feeders that have failed to open. It takes a dispatcher's credential.
+	Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error)
+	// Reports streams the gateways' reports to the calling dispatcher, from the last few seconds on, if the host itself is the receiver of its messages.
+	// Otherwise it fails with FAILED_PRECONDITION, and they can be received as messages.
+	Reports(context.Context, *connect.Request[v1.ReportsRequest], *connect.ServerStream[v1.ReportsResponse]) error
+	// SignWord has any host sign, in the calling agent's name, a gateway's word that no step has its feeders off. See spec/dispatch.md.
+	SignWord(context.Context, *connect.Request[v1.SignWordRequest]) (*connect.Response[v1.SignWordResponse], error)
 }
 
 // NewDispatchServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -131,6 +209,12 @@ func NewDispatchServiceHandler(svc DispatchServiceHandler, opts ...connect.Handl
 		connect.WithSchema(dispatchServiceMethods.ByName("Order")),
 		connect.WithHandlerOptions(opts...),
 	)
+	dispatchServiceDirectHandler := connect.NewUnaryHandler(
+		DispatchServiceDirectProcedure,
+		svc.Direct,
+		connect.WithSchema(dispatchServiceMethods.ByName("Direct")),
+		connect.WithHandlerOptions(opts...),
+	)
 	dispatchServiceSheddingHandler := connect.NewUnaryHandler(
 		DispatchServiceSheddingProcedure,
 		svc.Shedding,
@@ -143,14 +227,40 @@ func NewDispatchServiceHandler(svc DispatchServiceHandler, opts ...connect.Handl
 		connect.WithSchema(dispatchServiceMethods.ByName("Outages")),
 		connect.WithHandlerOptions(opts...),
 	)
+	dispatchServiceAcknowledgeHandler := connect.NewUnaryHandler(
+		DispatchServiceAcknowledgeProcedure,
+		svc.Acknowledge,
+		connect.WithSchema(dispatchServiceMethods.ByName("Acknowledge")),
+		connect.WithHandlerOptions(opts...),
+	)
+	dispatchServiceReportsHandler := connect.NewServerStreamHandler(
+		DispatchServiceReportsProcedure,
+		svc.Reports,
+		connect.WithSchema(dispatchServiceMethods.ByName("Reports")),
+		connect.WithHandlerOptions(opts...),
+	)
+	dispatchServiceSignWordHandler := connect.NewUnaryHandler(
+		DispatchServiceSignWordProcedure,
+		svc.SignWord,
+		connect.WithSchema(dispatchServiceMethods.ByName("SignWord")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/qmesh.v1.DispatchService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DispatchServiceOrderProcedure:
 			dispatchServiceOrderHandler.ServeHTTP(w, r)
+		case DispatchServiceDirectProcedure:
+			dispatchServiceDirectHandler.ServeHTTP(w, r)
 		case DispatchServiceSheddingProcedure:
 			dispatchServiceSheddingHandler.ServeHTTP(w, r)
 		case DispatchServiceOutagesProcedure:
 			dispatchServiceOutagesHandler.ServeHTTP(w, r)
+		case DispatchServiceAcknowledgeProcedure:
+			dispatchServiceAcknowledgeHandler.ServeHTTP(w, r)
+		case DispatchServiceReportsProcedure:
+			dispatchServiceReportsHandler.ServeHTTP(w, r)
+		case DispatchServiceSignWordProcedure:
+			dispatchServiceSignWordHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -164,10 +274,26 @@ func (UnimplementedDispatchServiceHandler) Order(context.Context, *connect.Reque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.DispatchService.Order is not implemented"))
 }
 
+func (UnimplementedDispatchServiceHandler) Direct(context.Context, *connect.Request[v1.DirectRequest]) (*connect.Response[v1.DirectResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.DispatchService.Direct is not implemented"))
+}
+
 func (UnimplementedDispatchServiceHandler) Shedding(context.Context, *connect.Request[v1.SheddingRequest]) (*connect.Response[v1.SheddingResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.DispatchService.Shedding is not implemented"))
 }
 
 func (UnimplementedDispatchServiceHandler) Outages(context.Context, *connect.Request[v1.OutagesRequest]) (*connect.Response[v1.OutagesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.DispatchService.Outages is not implemented"))
+}
+
+func (UnimplementedDispatchServiceHandler) Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.DispatchService.Acknowledge is not implemented"))
+}
+
+func (UnimplementedDispatchServiceHandler) Reports(context.Context, *connect.Request[v1.ReportsRequest], *connect.ServerStream[v1.ReportsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.DispatchService.Reports is not implemented"))
+}
+
+func (UnimplementedDispatchServiceHandler) SignWord(context.Context, *connect.Request[v1.SignWordRequest]) (*connect.Response[v1.SignWordResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.DispatchService.SignWord is not implemented"))
 }

@@ -42,6 +42,9 @@ const (
 	OperatorServiceStatusProcedure = "/qmesh.v1.OperatorService/Status"
 	// OperatorServiceHostsProcedure is the fully-qualified name of the OperatorService's Hosts RPC.
 	OperatorServiceHostsProcedure = "/qmesh.v1.OperatorService/Hosts"
+	// OperatorServiceSuspectsProcedure is the fully-qualified name of the OperatorService's Suspects
+	// RPC.
+	OperatorServiceSuspectsProcedure = "/qmesh.v1.OperatorService/Suspects"
 	// OperatorServiceWhyProcedure is the fully-qualified name of the OperatorService's Why RPC.
 	OperatorServiceWhyProcedure = "/qmesh.v1.OperatorService/Why"
 	// OperatorServiceRouteProcedure is the fully-qualified name of the OperatorService's Route RPC.
@@ -58,6 +61,8 @@ type OperatorServiceClient interface {
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
 	// Hosts gives the state of each host, and the reason for it.
 	Hosts(context.Context, *connect.Request[v1.HostsRequest]) (*connect.Response[v1.HostsResponse], error)
+	// Suspects ranks the hosts that any host has seen to harm traffic, and says what stopping or revoking them would do. The first call takes 3 s.
+	Suspects(context.Context, *connect.Request[v1.SuspectsRequest]) (*connect.Response[v1.SuspectsResponse], error)
 	// Why explains one round.
 	Why(context.Context, *connect.Request[v1.WhyRequest]) (*connect.Response[v1.WhyResponse], error)
 	// Route shows the paths between two hosts.
@@ -99,6 +104,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("Hosts")),
 			connect.WithClientOptions(opts...),
 		),
+		suspects: connect.NewClient[v1.SuspectsRequest, v1.SuspectsResponse](
+			httpClient,
+			baseURL+OperatorServiceSuspectsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("Suspects")),
+			connect.WithClientOptions(opts...),
+		),
 		why: connect.NewClient[v1.WhyRequest, v1.WhyResponse](
 			httpClient,
 			baseURL+OperatorServiceWhyProcedure,
@@ -120,6 +131,7 @@ type operatorServiceClient struct {
 	counters *connect.Client[v1.CountersRequest, v1.CountersResponse]
 	status   *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	hosts    *connect.Client[v1.HostsRequest, v1.HostsResponse]
+	suspects *connect.Client[v1.SuspectsRequest, v1.SuspectsResponse]
 	why      *connect.Client[v1.WhyRequest, v1.WhyResponse]
 	route    *connect.Client[v1.RouteRequest, v1.RouteResponse]
 }
@@ -144,6 +156,11 @@ func (c *operatorServiceClient) Hosts(ctx context.Context, req *connect.Request[
 	return c.hosts.CallUnary(ctx, req)
 }
 
+// Suspects calls qmesh.v1.OperatorService.Suspects.
+func (c *operatorServiceClient) Suspects(ctx context.Context, req *connect.Request[v1.SuspectsRequest]) (*connect.Response[v1.SuspectsResponse], error) {
+	return c.suspects.CallUnary(ctx, req)
+}
+
 // Why calls qmesh.v1.OperatorService.Why.
 func (c *operatorServiceClient) Why(ctx context.Context, req *connect.Request[v1.WhyRequest]) (*connect.Response[v1.WhyResponse], error) {
 	return c.why.CallUnary(ctx, req)
@@ -164,6 +181,8 @@ type OperatorServiceHandler interface {
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
 	// Hosts gives the state of each host, and the reason for it.
 	Hosts(context.Context, *connect.Request[v1.HostsRequest]) (*connect.Response[v1.HostsResponse], error)
+	// Suspects ranks the hosts that any host has seen to harm traffic, and says what stopping or revoking them would do. The first call takes 3 s.
+	Suspects(context.Context, *connect.Request[v1.SuspectsRequest]) (*connect.Response[v1.SuspectsResponse], error)
 	// Why explains one round.
 	Why(context.Context, *connect.Request[v1.WhyRequest]) (*connect.Response[v1.WhyResponse], error)
 	// Route shows the paths between two hosts.
@@ -201,6 +220,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("Hosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceSuspectsHandler := connect.NewUnaryHandler(
+		OperatorServiceSuspectsProcedure,
+		svc.Suspects,
+		connect.WithSchema(operatorServiceMethods.ByName("Suspects")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceWhyHandler := connect.NewUnaryHandler(
 		OperatorServiceWhyProcedure,
 		svc.Why,
@@ -223,6 +248,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceStatusHandler.ServeHTTP(w, r)
 		case OperatorServiceHostsProcedure:
 			operatorServiceHostsHandler.ServeHTTP(w, r)
+		case OperatorServiceSuspectsProcedure:
+			operatorServiceSuspectsHandler.ServeHTTP(w, r)
 		case OperatorServiceWhyProcedure:
 			operatorServiceWhyHandler.ServeHTTP(w, r)
 		case OperatorServiceRouteProcedure:
@@ -250,6 +277,10 @@ func (UnimplementedOperatorServiceHandler) Status(context.Context, *connect.Requ
 
 func (UnimplementedOperatorServiceHandler) Hosts(context.Context, *connect.Request[v1.HostsRequest]) (*connect.Response[v1.HostsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.OperatorService.Hosts is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) Suspects(context.Context, *connect.Request[v1.SuspectsRequest]) (*connect.Response[v1.SuspectsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.OperatorService.Suspects is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) Why(context.Context, *connect.Request[v1.WhyRequest]) (*connect.Response[v1.WhyResponse], error) {

@@ -32,7 +32,7 @@
   register: qmesh_gateway_credentials
   no_log: true
 
-# The file's paths start at its folder, so it is checked there.
+# The file's paths start at its folder, so it is checked there. After staging, the service still starts the older program, which must accept it too.
 - name: Replace its file, if the new one is sound
   ansible.builtin.copy:
     src: "{{ qmesh_gateway_file }}"
@@ -40,7 +40,8 @@
     owner: "{{ qmesh_gateway_user }}"
     mode: "0600"
     validate: >-
-      sh -c 'cp "$1" "$2" && "$0" check "$2" && rm "$2"' {{ qmesh_gateway_command | quote }} %s {{ (qmesh_gateway_dir + '/new.toml') | quote }}
+      sh -c 'cp "$1" "$2" && "$0" check "$2" && { [ ! -e "$3" ] || "$3" check "$2" || ! echo "move the gateways on first: see docs/upgrading.md"; } && rm "$2"'
+      {{ qmesh_gateway_command | quote }} %s {{ (qmesh_gateway_dir + '/new.toml') | quote }} {{ qmesh_started_gateway | quote }}
   register: qmesh_gateway_copied
 
 - name: Run it with that file

@@ -15,5 +15,4 @@
     dest: "{{ qmesh_releases }}/{{ qmesh_release }}/"
     mode: "0755"
     directory_mode: "0755"
-  register: qmesh_staged
   when: qmesh_binary | length > 0

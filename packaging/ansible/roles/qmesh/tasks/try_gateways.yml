@@ -1,6 +1,6 @@
 ---
 # It comes before the installation, so that a refusal leaves the machine as it was.
-- name: Require that the package's gateway accepts each gateway's file
+- name: Require that the package's gateway can shed by each gateway's file
   ansible.builtin.shell:
     cmd: |
       set -eo pipefail
@@ -11,8 +11,14 @@
       dpkg-deb --fsys-tarfile {{ qmesh_package_copy | quote }} | tar -xO ./usr/bin/qmesh-gateway | install -D /dev/stdin "$started.new"
       if cmp -s "$started.new" "$started"; then exit 0; fi
       for file in "${files[@]}"; do
-        runuser -u {{ qmesh_gateway_user | quote }} -- "$started.new" check "$file" || { echo "mend $file, and run this again" >&2 && status=1; }
+        runuser -u {{ qmesh_gateway_user | quote }} -- "$started.new" convert "$file" >/dev/null || { echo "mend $file, and run this again" >&2 && status=1; }
       done
       exit $status
     executable: /bin/bash
+  register: qmesh_tried
   changed_when: false
+
+- name: Name the keys that the gateways' files lack
+  ansible.builtin.debug:
+    msg: "{{ qmesh_tried.stderr_lines }}"
+  when: qmesh_tried.stderr | default('') | length > 0

@@ -1,0 +1,36 @@
+package desk
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// mostEarly bounds the tallies that wait for the clock. It is more than an hour's.
+const mostEarly = 1024
+
+// early holds what was passed over as dated ahead, by slot. The host's own clock may have been slow, and nobody gives a tally twice.
+type early struct {
+	retries map[uint64]func(now time.Time)
+	looked  time.Time
+}
+
+func (e *early) keep(slot uint64, retry func(now time.Time)) {
+	if e.retries == nil {
+		e.retries = map[uint64]func(time.Time){}
+	}
+	if e.retries[slot] = retry; len(e.retries) > mostEarly {
+		delete(e.retries, slices.Min(slices.Collect(maps.Keys(e.retries))))
+	}
+}
+
+// heed tries them again once the clock is set forward. The mere passing of time must bring back none that was saved while all clocks ran ahead.
+func (e *early) heed(now time.Time) {
+	retries, wasSet := e.retries, now.Sub(e.looked) > farAhead
+	if e.looked = now; wasSet {
+		e.retries = nil
+		for _, slot := range slices.Sorted(maps.Keys(retries)) {
+			retries[slot](now)
+		}
+	}
+}

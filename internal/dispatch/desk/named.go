@@ -1,0 +1,93 @@
+package desk
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+const (
+	// mostWords fit in a directive.
+	mostWords = 32
+	// carryEvery is the least time between two directives that only carry words.
+	carryEvery = 5 * time.Second
+)
+
+// switchByName returns the directive that opens or closes one feeder, unless the voters would hold it.
+func (d *Desk) switchByName(dispatcher string, verb step.Verb, name string, now time.Time) (*step.Directive, error) {
+	at, err := d.find(name)
+	if err != nil {
+		return nil, err
+	}
+	given := d.Table.Draft(step.Directive{Do: verb, Feeders: []int{at}}, dispatcher, now)
+	if verb == step.Open {
+		given.Words = d.closedWords(now, false)
+	}
+	return given, d.Table.VoteOnDirective(given, &d.ledger, false)
+}
+
+// closedWords returns the gateways' that would end what stands here, or if all is set, also what stands only there.
+func (d *Desk) closedWords(now time.Time, all bool) (words []*step.Word) {
+	for _, gateway := range d.Table.AllGateways() {
+		b, heard := d.boardOf(gateway, now)
+		for _, w := range b.Closed {
+			if heard && len(words) < mostWords && w.Slot <= max(d.Board.Newest.Slot, d.Board.OpenedBy(w.Feeders[0]).Slot) && (all || d.Board.OpenedBy(w.Feeders[0]).Slot == w.Slot) {
+				words = append(words, w)
+			}
+		}
+	}
+	return words
+}
+
+// believed returns those of a report's words that are true. Each is checked once, however often it is repeated.
+func (d *Desk) believed(from string, words []*step.Word) []*step.Word {
+	known := d.told[from].boards[d.Table.Authority].Closed
+	return slices.DeleteFunc(slices.Clone(words[:min(len(words), mostWords)]), func(w *step.Word) bool {
+		same := func(other *step.Word) bool {
+			return other.Rank == w.Rank && other.Feeders[0] == w.Feeders[0] && slices.Equal(other.Signature, w.Signature)
+		}
+		return !w.SaysClosed() || !slices.ContainsFunc(known, same) && !d.Table.Believes(w)
+	})
+}
+
+// switched says whether a breaker's contact has followed a directive, and whether it still may.
+func (d *Desk) switched(given *step.Directive, r *qmeshv1.DirectResponse, now time.Time) (final bool) {
+	at, wants := given.Feeders[0], map[step.Verb]report.Position{step.Open: report.Open, step.Close: report.Closed}[given.Do]
+	gateway := d.Table.Gateways(at)[0]
+	h := d.reports[gateway]
+	if h == nil || h.breakers[at] == nil || h.breakers[at].PartIn(d.Table.Authority, given.Slot) == nil {
+		r.Unconfirmed, r.Notes = []string{gateway}, []string{"nothing says where the breaker stands. Look at it in SCADA"}
+		if h != nil && h.breakers[at] != nil && h.breakers[at].Order != nil && d.told[gateway].boards[d.Table.Authority].Stored >= given.Slot {
+			r.Unconfirmed, r.Notes = nil, []string{anotherOrder(h.breakers[at])}
+		}
+		return false
+	}
+	b := h.breakers[at]
+	part := b.PartIn(d.Table.Authority, given.Slot)
+	opposed := b.Order != nil && b.Order.Wants != wants && (b.Order.Stage == report.Due || b.Order.Stage == report.Sent)
+	switch r.Confirmed, r.Done = 1, part.Stage == report.Done && b.Position == wants && !opposed && !h.watchOnly && !d.silent(h, now); {
+	case h.watchOnly:
+		r.Notes = []string{"its gateway only watches, so nothing is switched"}
+	case opposed:
+		r.Notes = []string{anotherOrder(b)}
+	case !r.GetDone():
+		r.Notes = []string{fmt.Sprintf("the breaker reads %s: %s", clip(string(b.Position)), cmp.Or(b.Why, "its command is "+clip(string(part.Stage))))}
+	}
+	return r.GetDone() || h.watchOnly || part.Stage == report.Barred && b.Why != "" && !b.Standby
+}
+
+func anotherOrder(b *report.Breaker) string {
+	return "another order has come for the breaker, which reads " + clip(string(b.Position))
+}
+
+// showOpened has the breakers that stand open by name read so.
+func (p *planner) showOpened() {
+	for _, f := range where(p.feeders, func(f *feeder) bool { return f.opened && f.state == out }) {
+		f.state, f.why, f.shedAside = opened, "", false
+	}
+}

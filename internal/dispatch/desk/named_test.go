@@ -1,0 +1,131 @@
+package desk_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+const openIt, closeIt = qmeshv1.DirectRequest_ACTION_OPEN, qmeshv1.DirectRequest_ACTION_CLOSE
+
+// switchByName moves a breaker at once, unless it is stuck, locked out or out of reach.
+func (w *world) switchByName(given *step.Directive) {
+	at, wants := given.Feeders[0], map[step.Verb]report.Position{step.Open: report.Open, step.Close: report.Closed}[given.Do]
+	b := w.breakers[at]
+	if w.carries = true; w.gateways[at/perGateway].cut {
+		return
+	}
+	b.Order = &report.Order{Authority: "north", Slot: given.Slot, ID: given.ID, Wants: wants, Before: b.Position, Stage: report.Done, Took: w.now}
+	switch {
+	case b.Position == wants:
+	case wants == report.Closed && b.LockedOut:
+		b.Order.Stage, b.Why = report.Barred, "its lockout is set"
+	case b.stuck:
+		b.Order.Stage = report.Sent
+	default:
+		b.Position, b.Moved, b.Permit = wants, w.now, false
+	}
+}
+
+func (w *world) byName(i int, action qmeshv1.DirectRequest_Action, at int) (*qmeshv1.DirectResponse, error) {
+	given, err := w.desks[i].Direct(fmt.Sprint("d", i), &qmeshv1.DirectRequest{Action: action, Feeder: w.breakers[at].Name}, w.now)
+	if err != nil {
+		return nil, err
+	}
+	response, _ := w.desks[i].Outcome(w.enact(i, given), w.now)
+	return response, nil
+}
+
+// byName switches a breaker that no order has off, and wants the answer to be true and the limit to hold.
+func (s *shift) byName(i int, action qmeshv1.DirectRequest_Action, at int) {
+	b := s.breakers[at]
+	if s.desks[i] == nil || s.stopped || b.isOpen() != s.named[at] || b.named || s.gateways[at/perGateway].watchOnly {
+		return
+	}
+	if s.tick() {
+		s.report()
+	}
+	s.judge()
+	response, err := s.world.byName(i, action, at)
+	if err != nil {
+		return
+	}
+	if response.GetDone() && b.isOpen() != (action == openIt) {
+		s.fail("the answer on %s is %v", b.Name, response)
+	}
+	var off float64
+	for other, b := range s.breakers {
+		if f := s.body.Feeders[other]; b.isOpen() && f.Ordered && (i == 0 || f.Group == "A") {
+			off += b.mw
+		}
+	}
+	f := s.body.Feeders[at]
+	if action == openIt && (off > []float64{chiefMW, juniorAloneMW}[i] || !f.Ordered || s.spared[at] || i == 1 && f.Group != "A") || action == closeIt && s.downBy != [2]bool{} {
+		s.fail("d%d may not switch %s", i, b.Name)
+	}
+	s.named[at], s.wasOpen[at] = b.isOpen(), b.isOpen()
+}
+
+func (w *world) wantByName(action qmeshv1.DirectRequest_Action, at int, done bool, says string) {
+	w.Helper()
+	if response, err := w.byName(0, action, at); response.GetDone() != done || !strings.Contains(fmt.Sprint(response.GetNotes(), err), says) {
+		w.Fatalf("%v of f%d gets %v, %v", action, at, response, err)
+	}
+}
+
+func TestBreakerThatIsOpenByNameCountsAgainstTheLimitUntilItIsSeenClosed(t *testing.T) {
+	w := newWorld(t, 20, tens(6)...)
+	w.wantByName(openIt, 0, true, "")
+	if w.wantView(1, 0, 0); w.view(1).GetFeeders()[0].GetState() != qmeshv1.FeederView_STATE_OPENED {
+		t.Errorf("it reads %v", w.view(1))
+	}
+	w.order(1, 20, 0)
+	w.run(time.Minute, w.within(20, 20))
+	w.wantByName(openIt, 5, false, "20 MW count as off already")
+	w.breakers[0].LockedOut = true
+	w.wantByName(closeIt, 0, false, "its lockout is set")
+	w.run(time.Minute)
+	w.wantOff("f0 f1")
+	w.breakers[0].LockedOut = false
+	w.wantByName(closeIt, 0, true, "")
+	w.run(time.Minute, w.within(10, 20))
+	w.wantView(1, 20, 20)
+}
+
+func TestLoadTransferNeedsNoRoomForBothBreakers(t *testing.T) {
+	w := newWorld(t, 10, tens(2)...)
+	w.wantByName(openIt, 0, true, "")
+	w.wantByName(closeIt, 0, true, "")
+	w.wantByName(openIt, 1, true, "")
+	w.wantByName(closeIt, 1, true, "")
+	w.wantByName(openIt, 0, false, "would be tripped within 1m")
+}
+
+func TestSwitchingByNameIsDoneOnlyOnTheContactsWord(t *testing.T) {
+	w := newWorld(t, 100, 0, 10, 10, 10, 10, 10, 10)
+	w.breakers[1].stuck, w.gateways[1].cut, w.gateways[2].watchOnly = true, true, true
+	w.spare(0, &qmeshv1.OrderRequest{Except: []string{"f6"}})
+	for at, says := range []string{"is exempt", "reads closed", "nothing says where", "nothing says where", "only watches", "only watches", "is spared"} {
+		w.wantByName(openIt, at, false, says)
+	}
+}
+
+func TestSwitchingByNameIsDoneBehindALaterOrderOnlyIfThatUndoesNothing(t *testing.T) {
+	for later, done := range map[report.Order]bool{
+		{Wants: report.Closed, Stage: report.Done}: true, {Wants: report.Open, Stage: report.Barred}: true,
+		{Wants: report.Open, Stage: report.Due}: false, {Wants: report.Open, Stage: report.Sent}: false,
+	} {
+		w := newWorld(t, 100, tens(2)...)
+		w.gateways[0].lie = func(r *report.Report) {
+			if b := &r.Breakers[0]; b.Order != nil {
+				b.Order, b.ByHand = &later, []report.Order{*b.Order}
+			}
+		}
+		w.wantByName(closeIt, 0, done, map[bool]string{false: "another order has come"}[done])
+	}
+}

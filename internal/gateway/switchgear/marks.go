@@ -1,0 +1,48 @@
+package switchgear
+
+import "slices"
+
+const (
+	spared       = "a dispatcher has spared it"
+	openedByName = "a dispatcher has opened it by name, so only `qmesh close` closes it"
+)
+
+// Marks is what directives say of one breaker. The zero value stops nothing.
+type Marks struct {
+	// Spared is set if no dispatcher may trip it.
+	Spared bool
+	// Opened, unless it is 0, is the slot of the directive that has opened it.
+	Opened uint64
+}
+
+// Stop adds what they say of a task to its lock.
+func (m Marks) Stop(lock *Lock, t *Task) {
+	switch {
+	case m.Spared && t.Kind == Shed && t.Dispatched():
+		lock.Halted = spared
+	case m.Opened > 0 && t.takesBack() && (!t.Directive || t.Slot < m.Opened):
+		lock.Halted = openedByName
+	}
+}
+
+// Dispatched reports whether an order is a dispatcher's step or directive, and so goes by the feeder table alone.
+func (o *Order) Dispatched() bool { return o.Step || o.Directive }
+
+// mayYetShow allows for a contact that is slower than the file says.
+func (t *Task) mayYetShow(v View) bool { return t.Stage == Sent && v.Now.Sub(t.sent) < BlindFor }
+
+// mayBeUndone reports whether a task is a directive's, and an earlier command the other way may yet show. A load transfer goes on once it is done.
+func (o *Output) mayBeUndone(t *Task, v View) bool {
+	return t.Directive && slices.ContainsFunc(o.Tasks[:slices.Index(o.Tasks, t)], func(earlier *Task) bool { return earlier.To != t.To && earlier.mayYetShow(v) })
+}
+
+// ClosedForGood reports whether a breaker reads closed, and no directive that it has had can still trip it.
+func (o *Output) ClosedForGood(v View) bool {
+	mayTrip := func(t *Task) bool {
+		inForce := (t.Stage == Due || t.Stage == Sent) && !t.Over && !o.overtaken(t)
+		return t.Directive && t.Kind == Shed && (inForce || t.mayYetShow(v))
+	}
+	r := o.Steady(v.Position, v.Now)
+	atRest := o.Sense == Contact && r.Known && r.Level == Closed && o.moving == nil && o.command == nil
+	return atRest && !v.Standby && v.Now.Sub(v.Since) >= o.Within && !slices.ContainsFunc(o.Tasks, mayTrip)
+}

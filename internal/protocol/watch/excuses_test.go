@@ -1,0 +1,116 @@
+package watch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch/suspect"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// onlyWay has x as the only way to y.
+func onlyWay(t *testing.T) *world {
+	w := newWorld(t, sim.Layout("a-b a-c b-c a-d b-d a-e c-e a-x x-y"))
+	w.Run(20 * time.Second)
+	return w
+}
+
+// loses has the first host report, each second, that a message through x to y was lost.
+func (w *world) loses(seconds int) {
+	path := core.Path{0, w.Host("x").ID, w.Host("y").ID}
+	for range seconds {
+		w.Hosts[0].Do(func(n *node.Node) {
+			n.Env.Mishaps.Fire(core.Mishap{Kind: core.LostPacket, Count: 1, Path: path, Chances: []float64{0, 0.9, 0}})
+		})
+		w.Run(time.Second)
+	}
+}
+
+func TestOnlyVotersRelayThatDropsJustItsRepliesIsNamedWithIt(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	w.drops(w.Host("x").ID, func(p *block.Packet) bool {
+		return p.Entry.Origin() == w.Host("y").ID && p.Entry.Port() != core.PortWatch
+	})
+	w.rounds(25)
+	if found := w.look(1).Suspects; len(found) != 1 || found[0].Host != w.Host("x").ID || len(found[0].Alike) != 1 {
+		t.Errorf("the suspects are %+v", found)
+	}
+}
+
+func TestRelayThatKeepsExcusingItsLossesIsNamedAndNeverConfirmed(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	x := w.Host("x")
+	x.Node.Env.LoadUntil[core.Short] = time.Hour
+	w.loses(20)
+	w.wantSuspects(1, "")
+	w.loses(60)
+	w.wantSuspects(1, "x once")
+	w.loses(int(2 * suspect.Lasts / time.Second))
+	w.wantSuspects(1, "x repeated")
+}
+
+func TestRelayThatDropsEverythingIsConfirmedThoughItPleadsOverload(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	x := w.Host("x")
+	x.Node.Env.LoadUntil[core.Short] = time.Hour
+	w.drops(x.ID, routed)
+	w.rounds(25)
+	w.wantSuspects(1, "x confirmed or another")
+}
+
+func TestUnansweredQuestionsAndTimeoutsOnAPathThatWorksNameNobody(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	path := core.Path{0, w.Host("x").ID, w.Host("y").ID}
+	for second := range 90 {
+		w.Hosts[0].Do(func(n *node.Node) {
+			if n.Routes.Lost(path); second%30 == 5 {
+				n.Routes.Missed(path)
+				n.Routes.Delivered(path, time.Millisecond)
+			}
+		})
+		w.Run(time.Second)
+	}
+	w.wantSuspects(1, "")
+	w.loses(1)
+	w.Run(20 * time.Second)
+	w.wantSuspects(1, "x once")
+}
+
+func TestHostThatRepeatsItsOwnPacketsDoesNotFrameItsRelay(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	y := w.Host("y")
+	path := core.Path{y.ID, w.Host("x").ID, 0}
+	packet := block.NewPacket(path, core.PortWatch, core.ClassMessage, 1, []byte{0})
+	for range 3000 {
+		y.Do(func(n *node.Node) { n.Env.Net.SendPacket(path, packet) })
+		w.Run(10 * time.Millisecond)
+	}
+	if replayed := w.Hosts[0].Node.Relay.Stats().Replayed; replayed < 2000 {
+		t.Fatalf("only %d replays came", replayed)
+	}
+	w.wantSuspects(1, "")
+}
+
+func TestRelayIsNotNamedForAHostBehindItThatHasTimeOnlyForVotes(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	env := w.Host("y").Node.Env
+	env.LoadUntil[core.Short] = time.Hour
+	receive := env.Ports[core.PortWatch]
+	env.Ports[core.PortWatch] = func(p core.Packet) {
+		if p.Class != core.ClassMessage {
+			receive(p)
+		}
+	}
+	w.loses(90)
+	w.wantSuspects(1, "")
+}

@@ -1,0 +1,140 @@
+package schedule
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// One schedule in queueOneIn ends with agents that each propose a run of decisions.
+const queueOneIn, decisionsEach = 11, 3
+
+// queued is a mesh of its own, whose first two hosts have two such agents each.
+type queued struct {
+	*sim.Mesh
+	w         *world
+	random    *rand.Rand
+	decisions []*decision
+	// savedIn holds the slot of each id.
+	savedIn map[string]uint64
+}
+
+// decision is one id, which its agent proposes until it is saved or refused for its order.
+type decision struct {
+	host  *sim.Host
+	agent manifest.AgentID
+	id    string
+	// waitsOn is the incarnation whose answer it awaits, and slot that of its last round, or 0.
+	waitsOn *node.Node
+	slot    uint64
+	passed  bool
+}
+
+func (w *world) playQueue() {
+	if w.seed%queueOneIn != 5 {
+		return
+	}
+	q := &queued{w: w, random: rand.New(rand.NewPCG(w.chance, 3)), savedIn: map[string]uint64{}}
+	w.tell("agents propose runs of decisions, with a clock of their own")
+	q.begin()
+	for range 1 + q.random.IntN(4) {
+		period := q.Chain.Latest().Authorities[0].Period
+		q.Run(period*time.Duration(1+q.random.IntN(3)) - q.Now()%period + upTo(q.random, 25*time.Millisecond)) // That is within a round.
+		q.disturb()
+	}
+	if !q.RunUntil(3*time.Minute, func() bool { return !slices.ContainsFunc(q.decisions, q.undecided) }) {
+		w.broke("L1", "the decision %q is neither saved nor refused", q.decisions[slices.IndexFunc(q.decisions, q.undecided)].id)
+	}
+	last := map[manifest.AgentID]uint64{}
+	for _, d := range q.decisions {
+		slot, saved := q.savedIn[d.id]
+		if saved && (slot < last[d.agent] || d.passed) {
+			w.broke("T3", "the decision %q is saved in slot %d, after a later one or though it was refused", d.id, slot)
+		}
+		if last[d.agent] = max(last[d.agent], slot); d.passed {
+			w.count("retries refused for their order")
+		}
+	}
+}
+
+func (q *queued) begin() {
+	tallies := map[uint64]keys.Hash{}
+	q.Mesh = sim.New(sim.Options{Body: sim.Layout("a-b b-c c-d d-e e-a a-c b-d"), Seed: q.w.chance, Boot: 1, Build: func(env *core.Env) *node.Node {
+		n := votingNode(env, tallies, q.w.broke)
+		n.Rounds.Results.Watch(func(r round.Result) {
+			if r.State == round.Saved {
+				q.savedIn[r.Motion.ID] = r.Slot
+			}
+		})
+		return n
+	}})
+	q.Run(4*time.Second + upTo(q.random, 2*time.Second))
+	for agent := range manifest.AgentID(4) {
+		for step := range decisionsEach {
+			id := fmt.Sprintf("step %d of %d", step, agent)
+			if agent%2 == 0 {
+				id = tally.Dated(id, q.Chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(q.Now())))
+			}
+			q.decisions = append(q.decisions, &decision{host: q.Hosts[agent/2], agent: agent, id: id})
+		}
+	}
+	q.keepProposing()
+}
+
+func (q *queued) undecided(d *decision) bool { return q.savedIn[d.id] == 0 && !d.passed }
+
+// keepProposing proposes again, in their order, the decisions whose rounds have failed or whose host has restarted.
+func (q *queued) keepProposing() {
+	q.After(50*time.Millisecond, q.keepProposing)
+	for _, d := range q.decisions {
+		if !q.undecided(d) || d.waitsOn != nil && d.waitsOn == d.host.Node {
+			continue
+		}
+		d.host.Do(func(n *node.Node) {
+			held, _ := n.Rounds.History.Log(0).Held(d.slot)
+			if !q.undecided(d) || d.waitsOn == n || held.State != round.Failed && held.Motion != nil && held.Motion.ID == d.id {
+				return
+			}
+			d.waitsOn = n
+			question := tally.Question{ID: d.id, Options: []string{"yes", "no"}}
+			n.Proposals.Add(&intake.Proposal{Proposal: round.Proposal{Question: question}, Agent: d.agent, Patient: true, Done: func(opened round.Opened, err error) {
+				if d.waitsOn != n {
+					q.w.broke("T3", "the proposal %q is answered twice", d.id)
+				}
+				if d.waitsOn, d.passed = nil, errors.Is(err, intake.ErrPassed); err == nil {
+					d.slot = opened.Motion.Slot.Number
+				}
+			}})
+		})
+	}
+}
+
+// disturb stalls some hosts, splits the mesh or restarts one, and mends that.
+func (q *queued) disturb() {
+	hit, lasting := pick(q.random, q.Hosts[:1], q.Hosts[1:2], q.Hosts[2:], q.Hosts[:2]), upTo(q.random, 6*time.Second)
+	switch q.random.IntN(3) {
+	case 0:
+		for _, h := range hit {
+			h.Pause()
+			defer h.Resume()
+		}
+	case 1:
+		q.Partition(hit[0].ID, hit[len(hit)-1].ID)
+		defer q.Heal()
+	default:
+		hit[0].Crash()
+		defer hit[0].Start()
+	}
+	q.Run(lasting)
+}
