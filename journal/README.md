@@ -12,10 +12,13 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What may a tally say when votes are missing? | [verdicts](verdicts.md) | |
 | How does an amount's record stay small? | [amounts](amounts.md) | |
 | When does an opener stop waiting for ballots? | [close-votes](close-votes.md) | |
+| Why do uneven voters need only three trips? | [three-trips](three-trips.md) | |
+| What becomes of a round that is just late? | [overtime](overtime.md) | |
 | Why sums of BLS signatures, and when are they checked? | [certificates](certificates.md), [round-pairings](round-pairings.md) | |
 | What do an opener and a voter cost? | [round-ends](round-ends.md) | |
 | How are seat keys kept safe, without a C compiler? | [seat-keys](seat-keys.md), [without-cgo](without-cgo.md) | |
 | Who finishes an overdue slot, and at what cost? | [round-closing](round-closing.md), [closing-share](closing-share.md) | |
+| What if a voter is convicted in mid-round? | [spare-ballots](spare-ballots.md) | |
 | Who opens a slot? | [claims](claims.md) | |
 | Whose word does a restarted voter need? | [referees](referees.md) | |
 | What if a rogue takes a motion's id? | [taken-ids](taken-ids.md), [unprovable-history](unprovable-history.md) | |
@@ -28,6 +31,12 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 
 | Question | Answer | Earlier designs |
 | --- | --- | --- |
+| What does the manifest say of links, regions and suspects? | [lines-in-the-manifest](lines-in-the-manifest.md) | |
+| How can slow hosts afford floods, with every proof kept? | [dockets](dockets.md), [ahead](ahead.md), [attacks-on-dockets](attacks-on-dockets.md) | [waybills](waybills.md), [sign-later](sign-later.md) |
+| How does a round keep to its region? | [scopes](scopes.md), [storms](storms.md) | |
+| How do paths and shares go by a link's rate? | [declared-lines](declared-lines.md) | |
+| What did second readers find in version 7? | [closing-and-intake](second-reading-closing-and-intake.md), [dockets](second-reading-dockets.md), [gateway](second-reading-gateway.md), [rounds](second-reading-rounds.md), [scopes](second-reading-scopes.md), [suspects-and-lines](second-reading-suspects-and-lines.md), [directives-tested](directives-tested.md), [faults-of-version-6](faults-of-version-6.md) | |
+| What do 800 slow hosts on many machines show? | [full-size-runs](full-size-runs.md) | |
 | How does a reply get past a relay that drops it? | [two-ways](two-ways.md) | [reply-routes](reply-routes.md), [scouts](scouts.md), [tree-and-flood](tree-and-flood.md), [held-floods](held-floods.md), [routes-before-floods](routes-before-floods.md) |
 | How is a flood of replies made cheap? | [junction-flood](junction-flood.md), [flood-bytes](flood-bytes.md) | [signature-batches](signature-batches.md) |
 | Why may a reply wait at a relay? | [reply-hold](reply-hold.md) | |
@@ -36,8 +45,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What keeps a calm round from the prototype's speed? | [calm-rounds](calm-rounds.md) | |
 | Where does a round's CPU go? | [vote-path-costs](vote-path-costs.md), [fixed-costs](fixed-costs.md) | |
 | How do trees get round a fixed set of droppers? | [inquests](inquests.md) | |
-| What fills a slow hub, and why did it miss rounds? | [hub-time](hub-time.md), [slow-hosts-at-full-size](slow-hosts-at-full-size.md) | |
-| Why does a junction check every bundle? | [waybills](waybills.md) | |
+| What fills a slow hub, and why did it miss rounds? | [hub-time](hub-time.md), [hub-costs](hub-costs.md), [slow-hosts-at-full-size](slow-hosts-at-full-size.md) | |
 | Where do the time and the CPU go at full size? | [where-the-time-goes](where-the-time-goes.md) | |
 
 ## Relaying and load
@@ -45,7 +53,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Question | Answer | Earlier designs |
 | --- | --- | --- |
 | How is a relay that changes a packet caught? | [forged-relays](forged-relays.md) | |
-| Why must a vote wait for each relay's signature? | [sign-later](sign-later.md) | |
+| What does a death at the peak cost? | [peaks](peaks.md) | |
 | What does an attack make hosts spend beside votes? | [floods-under-attack](floods-under-attack.md) | |
 | How is a full link shared? | [fair-queues](fair-queues.md), [slow-links](slow-links.md) | |
 | When does a busy host send its frames? | [bulk-tick](bulk-tick.md) | [flush-pacing](flush-pacing.md) |
@@ -68,9 +76,9 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What becomes of a call whose caller has gone? | [abandoned-calls](abandoned-calls.md) | |
 | When does a former host's word on a lost message count? | [mail-counterfoils](mail-counterfoils.md) | |
 | What happens when a table is full? | [mail-tables](mail-tables.md) | |
-| How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md), [mail-queues](mail-queues.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
+| How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md), [mail-queues](mail-queues.md), [mail-thin-lines](mail-thin-lines.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
 | How does a flow find an honest path? | [mail-credit](mail-credit.md), [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |
-| Where does a message's CPU go? | [mail-slices](mail-slices.md), [mail-tick](mail-tick.md), [mail-pipe](mail-pipe.md) | [mail-costs](mail-costs.md) |
+| Where does a message's CPU go? | [mail-slices](mail-slices.md), [mail-tick](mail-tick.md), [mail-pipe](mail-pipe.md), [mail-at-hubs](mail-at-hubs.md) | [mail-costs](mail-costs.md) |
 | What if a record does not parse? | [mail-records](mail-records.md) | |
 | Can a consumed message still be read? | [mail-secrets](mail-secrets.md) | |
 
@@ -83,7 +91,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Why does a check have three answers? | [verdicts-of-checks](verdicts-of-checks.md) |
 | What outlasts a restart, and what a new key? | [guilt-and-keys](guilt-and-keys.md) |
 | How is a restart told from a twin? | [incarnations](incarnations.md) |
-| What may a host do that has lost its data? | [blank-hosts](blank-hosts.md) | |
+| What may a host do that has lost its data? | [blank-hosts](blank-hosts.md), [vouchers](vouchers.md) | |
 
 ## What is kept
 
@@ -91,7 +99,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | --- | --- |
 | Why a write-ahead log in front of bbolt? | [store](store.md) |
 | What does a damaged, full or dead disk do? | [store-damage](store-damage.md), [store-space](store-space.md) |
-| When may a tally be deleted? | [pruning](pruning.md) |
+| When may a tally be deleted? | [pruning](pruning.md), [shares](shares.md) |
 | How is an archive shown to be whole? | [archives](archives.md) |
 | When is a slot empty for good? | [empty-slots](empty-slots.md) |
 | What does a manifest hold, so that its format need not change again? | [format-3](format-3.md) |
@@ -103,14 +111,19 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Question | Answer | Earlier designs |
 | --- | --- | --- |
 | How do many agents share one host's API? | [api-session](api-session.md), [api-shares](api-shares.md) | |
-| What does a follower's cursor hold? | [api-cursors](api-cursors.md) | |
+| What does a follower's cursor hold? | [api-cursors](api-cursors.md), [what-a-cursor-is-owed](what-a-cursor-is-owed.md) | |
 | How is each order acted on once? | [actuator](actuator.md), [gateway-outputs](gateway-outputs.md), [late-and-repeated](late-and-repeated.md) | [gateway](gateway.md) |
 | What does a spreadsheet make of the list of decisions? | [spreadsheets](spreadsheets.md) | |
 | How can any host tell of the whole mesh? | [watching](watching.md), [partial-views](partial-views.md) | |
+| How are suspects found, and shown? | [suspects](suspects.md) | |
 | When is a host ready? | [readiness](readiness.md) | |
-| What may `plan` claim? | [planning](planning.md), [sizing](sizing.md), [sizing-background](sizing-background.md) | |
+| What may `plan` claim? | [planning](planning.md), [sizing](sizing.md), [sizing-background](sizing-background.md), [pricing-links](pricing-links.md) | |
 | How does a dispatcher's order run, and what bounds a stolen one? | [dispatch](dispatch.md) | |
 | What may a restore close? | [switching](switching.md), [closes](closes.md) | |
+| Which keys must guard a close? | [guards](guards.md) | |
+| How do a stand-down and a spared feeder outlast an order? | [directives](directives.md) | |
+| How does a program in another language act? | [orders-for-any-language](orders-for-any-language.md) | |
+| How does a large site shed over a long line? | [large-sites](large-sites.md) | |
 | How does one breaker serve a rotation and the automatic shed? | [gateway-steps](gateway-steps.md) | |
 | How does the gateway live with slow and faulty devices? | [devices](devices.md) | |
 | Why our own DNP3, and what is a fresh reading in it? | [dnp3](dnp3.md) | |
@@ -122,7 +135,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | --- | --- |
 | What does the simulator try? | [simulator](simulator.md), [simulator-widening](simulator-widening.md) |
 | What does the lab hold the mesh to? | [lab-judgement](lab-judgement.md), [drawn-scenarios](drawn-scenarios.md) |
-| How does the lab run at full size? | [lab-machines](lab-machines.md), [lab-records](lab-records.md), [link-emulator](link-emulator.md), [slow-time](slow-time.md) |
+| How does the lab run at full size? | [lab-machines](lab-machines.md), [lab-records](lab-records.md), [link-emulator](link-emulator.md), [slow-time](slow-time.md), [packet-loss](packet-loss.md), [three-thousand-played](three-thousand-played.md) |
 | What does the outside check cover? | [outside-check](outside-check.md), [outside-check-5](outside-check-5.md) |
 | What does CI judge, and on which clock? | [ci](ci.md) |
 | How does a fleet change its release? | [upgrading](upgrading.md) |

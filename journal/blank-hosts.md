@@ -7,7 +7,7 @@ A culprit that is the host's only neighbour brings no proof against itself.
 
 | It waits for | Meanwhile it does not |
 | --- | --- |
-| one neighbour's copy of its replacements, or the word that there is none | take a credential, but for status, readiness and metrics |
+| every neighbour's copy of its replacements, or the word that there is none | take a credential, but for status, readiness and metrics |
 | the word of over a third of the hosts, 2 to 8 of them, signed under its nonce, that they hold no proof that it lacks; or that of a quorum which it completes | vote, or hand an agent another host's message |
 
 It asks its neighbours, then the neighbours of those that have answered, so each question follows a path that works. Later tries also ask two hosts at random.

@@ -106,3 +106,18 @@ The manifest is the network's first.
 | `qmesh manifest diff`, of a manifest and its draft | 8.4 | 112 |
 
 `draft`, `sign` and `verify` check each new seat key's proof of possession, which takes about 1 ms of CPU, on all cores.
+
+## Version 7, on five busy cores
+
+The same benchmarks, on an Intel Xeon. The large voting mesh does not fit there. Calls through JSON on the small one took 0.3 to 3.4 ms, but for `Prune` at 11. These stood out:
+
+| | Then | Now | |
+| --- | --: | --: | --- |
+| `qmesh audit` of 16 MiB | 5,042 | 21,356 | The worst gap. It takes 3,613 since [CM1](bugs/CM1-a-long-audit-stalled.md) |
+| `qmesh plan`, large | 885 | 7,382 | Not looked into. It had 32 cores then |
+| `qmesh manifest draft`, `sign` and `verify`, large | 561 to 1,107 | 2,362 to 3,013 | They check 8,387 keys on all cores |
+
+**`qmesh propose` on the large mesh** took 248 ms on 32 idle cores, where the library's `Decide` took 171. The command itself opens its round 17 to 20 ms after its start, half of which any command takes.
+It used to fetch the manifest from its host during the round, and now takes the one in the folder. That cut its CPU from 38 to 23 ms, and its start not at all. We have no pair of runs for the whole command.
+On 48 hosts the gap is 19 ms. There a saved tally took 2 to 25 ms to reach the proposer, while all voters checked it on the same cores. We guess that this is the rest of the large gap too.
+Putting off the collector saved 4 ms of CPU and no time, and was not kept.

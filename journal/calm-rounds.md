@@ -82,3 +82,37 @@ About 10 ms of the command's time is its start. We did not find out where the re
 | 100 substations, 3 sags | 481 to 656 | 585 to 781 |
 
 That was the worst gap by far. A sag in the slot of another decision still waits for the next slot.
+
+## Version 7
+
+The aims were 1.25 times the prototype for both figures of `floor-calm`, and for `versus-cometbft` a p99 of 75 ms, or 0.6 of version 6's. **None is met.**
+Each row is three runs in turn on 32 virtual AMD EPYC cores, with [the changes for hubs](hub-costs.md).
+
+| | Version 7 | Against | Median ratio |
+| --- | --- | --- | --: |
+| `floor-calm`, p99 ms | 766, 697, 763 | the prototype's 449, 502, 446 | 1.71 |
+| core a host | 0.0434, 0.0435, 0.0446 | 0.0301, 0.0308, 0.0303 | 1.44 |
+| `versus-cometbft` for 20 s, p99 ms | 109, 111, 112 | version 6's 122, 128, 132 | 0.87 |
+
+With only the first tables, another machine gave 2.24, 2.15 and 1.71 for the p99, and 1.73, 1.61 and 1.57 for the CPU. Machines differ by as much, so that is no gain of ours.
+
+**The roofline anew,** for a host of `floor-calm`, which is in eight electorates. Times are warm, on an Intel Xeon. The counts of signatures and frames are the prototype's, and a frame's time is from the first roofline.
+
+| | Count a period | µs each | ms |
+| --- | --: | --: | --: |
+| Records | 8 | 1,600 | 12.8 |
+| Shares | 24 | 310 | 7.4 |
+| Frames | 150 | 28 | 4.2 |
+| Ed25519: checks; signatures | 230; 90 | 15; 14 | 4.7 |
+| Syncs of three blocks | 16 | 48 | 0.8 |
+
+That is 30 ms, where the prototype takes 60 and the product 87. All but the records falls within the rounds, where 300 hosts share 32 cores. So the p99 follows the CPU, and no one part of it is over a sixth.
+
+**`versus-cometbft`** spends about 6 ms of each host's CPU within the round, which is 60 ms on its 12 cores. On the disk its voters took 28 and 36 ms of a round, and in memory 9. Linux's throttle on write-back shows in their profile.
+
+| Tried | Result |
+| --- | --- |
+| Records wait their round's whole age, up to 250 ms; up to 500 | A p99 of 608 and 852 ms; 636 and 827; unchanged, 745 and 654. Nothing shows in that noise |
+| Two threads for each host of `versus-cometbft` | 98 ms once, between 116 and 106 |
+
+The smaller ideas, and why they were not built, are in [hub-costs.md](hub-costs.md#not-built).

@@ -3,18 +3,82 @@
 A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
 the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
 
+## Since d3151040
+
+A model that wrote none of these changes read them. The `second-reading` files of this folder have other readers' parts.
+
+### The 63 tests that are gone or renamed
+
+| Tests | Successors | Verdict |
+| --- | --- | --- |
+| Five of the grace for a proof | `TestVoterEndorsesOnlyATallyThatStandsWithoutItsCulprits`, `TestProofThatComesAfterTheMotionCostsNoRoundWhateverTheMotionsDate`, `TestRogueOpenersTallyMustStandWithoutKnownCulprits` | Reversed by KS3's fix: stricter in time, and a spare culprit may be counted |
+| 14 of close votes, seven of them `…ButForItsKeeping` | The seven `…WhileTheLaterStepsFit`, `…EndsInTime` and their like, in the same files | [Two are easier](second-reading-rounds.md), on 3f+1 voters |
+| Three of referees and heavy voters | `TestRefereesShareAThirdOfTheHostsWithEveryQuorum`, `TestAllTheOthersCanSpeakForAVoterHoweverHeavy`, `TestHeavyVoterThatLostItsDiskBesideOneLiarFindsItsSavedRound` | Weaker by just what [three trips](three-trips.md) gives up |
+| Two of a lost period's closers | `TestLostPeriodOfBusyVotersIsClosedWhileEveryLaterRoundIsSavedInTime` | They measured a wait that is gone |
+| Four of junctions: who checks a bundle (two), a rushed one, and old ones | The same names with "docket", and `TestJunctionsOnTheWayCheckDocketsAndTheCallerEveryBundle` | As strict for the new design |
+| A retired key's bundles; two of waybills | `TestBundlesAndDocketsUnderARetiredKeyCostNoCheck`; `TestOnlyATrueWaybillOfTheJunctionBeforeExcusesAForgery` | As strict |
+| A forged bundle; two forgers; no old manifest | `TestEachForgeryConvicts…`, `TestTwoForgersInARowGiveAProof…`; none | **Each had lost a demand. All three are back,** in `junction/ported_test.go` |
+| A forged vote convicts at once | `…ConvictsWithItsSignedFrame` | 250 ms later for a call, by design |
+| Two of relays after an outage | `TestRelaysAreJudgedRightAfterAnOutageAndWhileAHostFlaps` | Stricter |
+| Three of the Python example | `TestExamplesObeyNoOrderThatWasOvertakenDuringAPause`. The example now runs the actuator, whose tests have an order that waits for its time, and one that only a handover can confirm | As strict, but those two no longer pass through the example |
+| Proposals in order though a round is overdue; schedules that still fail | `TestProposalIsRefusedOnceALaterOneHasPassedItsOverdueRound`; the three seeds are in `onceFailed` | Expected failures became assertions |
+| Four of the desk's unreleased feeders | `…CallsAllFeedersCounted…`, `…WhoeverSeesASag`, `TestThiefInASagStaysWithinTheLimit`, `TestGatewayCountsATripOverItsRestartUntilAStepCarriesTheWord` | As strict, or stricter |
+| Ten of a coil that both trips and closes | `TestCoilThatTripsAndClosesIsLeftAloneAndTheRestIsShed` | The feature went |
+| Three of old gateway files | `TestConverterRefusesAnOldFileOnlyIf…`, `TestExampleOfVersion4LoadsOnceItIsConverted`, `TestGatewayGuessesAtNoOldRow` | They moved with the converter |
+| The expected failures of BS1, GW6, K5 and K6 | See [the gateway's reading](second-reading-gateway.md) | Each now rests on a key in the file |
+
+### Other changes
+
+| Change | Verdict |
+| --- | --- |
+| The planted `LEAVE_GROUPS_OUT_OF_A_FRAMES_SIZE` was left to a relay's test | **The attack had gone blunt, and is mended.** A burst's last frame had come to overtake the others, so they were not read together. Seed 52 catches it again |
+| FR2's expected failure has hosts 30 times slow, and not 24 | **The old case was dropped,** though it passes. It is back as an assertion |
+| JS1's test counts rounds from 3.6 periods after the healing | **It was looser than its name.** It now counts from exactly three, and passes |
+| JA1's test became an expected failure on 32 seeds | It had passed on one by luck. It is now an assertion on all 32 |
+| KL3's sweep begins at seed 25 | As strict. Neither form bounds how many seeds fail |
+| The emulated loss may stall for half as long as real TCP | New, and lenient. At p99.9 it gives 0.59 to 1.11 of the quicker of Reno and BBR, and 0.40 to 0.95 of the slower. So the lab's worst times on lossy links are too good |
+| The lab owes no round whose trips cannot fit a thin or lossy link | Stands. It counts one frame of 256 bytes, and the mean stall |
+| `TestAgentsThatThinkLeaveLessTimeForLinksAndCores` leaves out the idle rate | Stands. The factor is the same, on the only part that thinking can change |
+| `plan` only warns of a thin backup or a far voter | **Weaker.** Such a mesh passes, and an attack that needs that link makes rounds late. The manual says so. A link that rounds cannot do without is still refused |
+| The lone attacker is drawn among relays that carry traffic after the start | Stands for droppers, since no other could drop anything. Flooders are drawn among those too, which they need not be |
+| `TestBulletinsEndNoComparisonOfAHostThatLacksATally` | Stricter: it now checks its premise |
+| The console's test bore other suspects at its end | **It was weaker,** and is as it was again: [SU1](bugs/SU1-honest-relays-are-named-as-suspects.md) |
+| `TestAHostThatHasJustStartedSaysThatItCannotJudgeSuspects` notes each refresh of the first 3 s, and restarts the host if a stall hid them | Stricter: all of them must say so, and there must be one |
+| `messages-on-a-long-path` and `TestLateRepliesOnFourCores…` became expected failures | Two regressions, KL2 and KL9, each with a tight symptom. Both are mended, and ordinary cases again |
+| With [a shorter tick](mail-at-hubs.md), two tests want half as many batches, not a fifth and a third, and five follow the new gap | They follow a design that batches less on purpose. The two are easier, and a new test bounds the time over ten such relays |
+| The desk's drawn shifts close a breaker that is open by name, and that a step names too, only after the last restore | Stands. The manual lets only a close by name end that, and the ending demands the same |
+| The tests of dead hubs, of the tables' bounds, and of a backlog with declared rates | As strict, or stricter. `plan`'s test has a higher idle rate, which follows its price |
+| `TestOneOriginsFloodsAreCapped` no longer wants the honest flood last | As strict: the same cap, and it must come in the same second |
+| `restart.yml` and `preinst` went, and their parts of `check-fleet` and `check-package` | By this reader. They served only the step from version 4. `check-gateway-files` wants its refusal of `stage.yml` now |
+| `check-planted` lets a package's tests catch a bug after 200 seeds | **Weaker, and by this reader.** See [planted bugs](attacks-on-dockets.md#planted-bugs) |
+
+Under `--freeze`, `check-dnp3` passed, and `check-gateway-files` failed: Ansible gave a command that had ended well with no output. By reading, its `run_command` stops reading if a wait times out just as the child ends. The playbook then fails, and changes nothing.
+
+### Fixes that nobody else had tried
+
+The tests of JR2, JL1, JA2, PK1 and the withdrawn round each failed with the fix taken out. Reading found no fault in them.
+For JL1, 66 pairs of link delay and sync time gave times with no jump. For the withdrawn round, 200 drawn stories with rivals, cuts and restarts each gave one outcome on all hosts. That test is kept.
+
+The tables of `keys/edwards.go` gave Go's own verdicts on 270,000 fuzzed inputs. Their field is right at its edges on amd64, with and without assembly, on 386, and on emulated arm and arm64.
+Frames that stood alone on thin spurs lost a proof: a repeater with only thin links counted as the outer host of the site behind it. That rule has been taken back, and `TestRepeaterBetweenThinLinksProvesTheSiteBehindIt` fails with it.
+
+### The eleven tests that KH4c and KL9 had made expected failures
+
+Eight have passing successors, five of them with one voter more. One went with the wait that it measured. `TestRoundOfFourVotersTakesThreeTrips` cannot pass while four voters bear an old disk beside a liar: see [three trips](three-trips.md).
+`TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot` could pass, and is [KL9](bugs/KL9-signed-floods-fill-the-processors.md).
+
 ## From 14a9bb73 to a908ce39
 
 A model that wrote none of these changes read each change to an existing test, checker or CI step. No recorded seed was changed. It ran the forms in the first three rows, and judged the rest by reading.
 
 | Change | Verdict |
 | --- | --- |
-| The desk's tests excuse a refused step after a held one, for [K9](bugs/K9-blocked-closes-pass-the-limit.md) | **Was too wide:** any held step counted. Now only one in a sag does. It is still a new excuse, and three tests fail without it, since the fix has another limit in a sag |
+| The desk's tests excuse a refused step after a held one, for [K9](bugs/K9-blocked-closes-pass-the-limit.md) | **Was too wide:** any held step counted. It was narrowed to a sag, and went with the doubled limit in version 7 |
 | A moved receiver's case with a repeat got a new key under its old name | **The old fault was dropped.** It is back, and the message comes once |
 | UA10's old host was 220 s behind, not an hour | **The old fault was dropped.** It is back, and makes no gap |
 | `testDecisions` ran the command again after any exit 1 | **Was too wide.** Now only a late answer allows that. It wants the exact rows, where it had demanded EO5 |
 | A test of [EL3](bugs/EL3-proof-at-an-opening-costs-the-round.md) became an expected failure | Its fix broke a promise, and was undone. The story and the assertion are the same |
-| `TestHostThatRestartsWhileCutOffServesItsAgents` restarts on its own disk, not an image | An easier fault, but the old test demanded KS4. The image is still run, with the opposite verdict |
+| `TestHostThatRestartsWhileCutOffServesItsAgents` restarts on its own disk, not an image | An easier fault, but the old test demanded KS4. The image is still run, with the opposite verdict, so the old test cannot come back. This one now also starts with a voucher that has run out |
 | A permit over a long gap takes an operator's restore, or no lockout | The old test demanded a wrong close. That case now wants it held back |
 | XV2's agents have listened, TA2's disk is lost before the move, and the shell's test keeps its agents listening | They stand. What is left of each bug has an expected failure |
 | Two tests of archives wait for a whole run, and one of status passes over a disclaimer | They stand. Each waits past a true answer, and ends with the same demand |
@@ -538,3 +602,11 @@ The rule went, and so two tests of it were replaced. `TestOverloadedHostSlowsIts
 `TestRefusalHoldsUpNoLaterBatch` gets its refusals from a full path, and now also checks that there were some.
 
 `TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse` wants a draft that asks no host to pass, since that refusal was undone ([SA1](bugs/SA1-refused-manifest-holds-up-a-revocation.md)). A second reading found it weaker by just that guard.
+
+## Read by one more reader
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The desk's drawn shifts | A breaker that is open by name and in a step is closed by name after the restore | As strict: every breaker must still end closed |
+
+`.ci/check-field`'s cases of a full disk now repeat their archive until it is whole, for up to 60 s. On a busy disk their rounds of 100 ms fail, and one archive met a slot that was still being closed. This has had no second reader.

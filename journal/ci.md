@@ -151,3 +151,30 @@ A run failed in a dozen steps once its disk was full. The next one was measured 
 | Real hosts' folders, in memory | 4.3 GB | As before |
 
 Go's own cache grew by 17 GB meanwhile, with those other builds. Allow a run 20 GB.
+
+## Seeds
+
+The outside check on the fake clock refused sound work by chance. Its agents and hosts drew from unseeded generators, so each run was a new experiment, and its record was deleted.
+Now each agent, and each start of a host inside a test, has a generator of its own, derived from one seed. With one for all, the draws would follow the order of goroutines. The fuzzers take that seed too.
+We had also blamed the date of the start. That was wrong: the fake clock begins in 2030, so every run began at a slot's edge. The seed now draws that place.
+
+Still free are the order of goroutines, the keys that `qmesh enrol` makes, whatever a real process draws, the delays of test equipment, and addresses, which must differ between runs side by side.
+
+A first hunt, on d3151040's product, found three things:
+
+| Ground | Find |
+| --- | --- |
+| 40,000 schedules | One more refusal like [EL6](bugs/EL6-rounds-refused-after-many-faults.md) |
+| The gateway's stories | Crossing steps, seed 923126233: a restore closed a breaker that a step held |
+| The desk's stories | Shifts, seed 82668958: an honest desk's step was refused for its limit |
+| Hosts in tests, and the outside check | None |
+
+Frozen again, on seven busy cores, `check-alone`, `check-slow`, `check-alerts` and `check-blackbox` passed unchanged. Their earlier failures left no record. In further runs three things failed:
+
+| What | Cause | Now |
+| --- | --- | --- |
+| The guide's test, in one run of four | Probably [ZP3](bugs/ZP3-own-stall-passes-for-silence.md) | Fixed |
+| `check-slow`, in one run of two | It hung in the test of a passphrase. `script` had stopped itself, as `runuser` does | The freezer thaws it too |
+| `check-wide-1`: `repeat-returns`, in 2 of 1,443 cases | That check is untimed, but its agent hung up after four periods. In the case that we traced, messages took 3 s | With `--untimed` it waits three minutes more, like the other waits. The judge is unchanged |
+
+In the guide's three other runs, stalls took 16 to 22% of the time and cost no round. Its ceiling of a third of the rounds is therefore a guess.

@@ -60,3 +60,36 @@ paths with the fewest hops were also the quickest, and each late round was signe
 
 The checker owed the first, which no host could save, and no longer does. It still owes the others. There each hop takes about a quarter longer than its mean delay, for the wire, the play's own jitter and work.
 No time of signing is both right and punctual, so only quicker hops can mend them. The promise leaves a third of the deadline for such things on the way to a quorum, and nothing on the way to a far voter.
+
+## One rule
+
+The rules above had grown to a thicket of fractions of the deadline, and counted two later steps where most electorates [took three](three-trips.md). A host that might hold votes for a silent agent was waited for even past the deadline's needs.
+
+The opener now waits until the time that is left is what its later steps need. Their usual time is the median of this round's forecast and the last two rounds, so one stall counts for nothing. Under floods it is at least the forecast.
+
+| A missing ballot | Leaves the later steps |
+| --- | --- |
+| is due: its host replied last time, and a flood could not yet have brought what it casts at the end of its wait | their usual time |
+| is not due, or its host missed the last round | a timeout and floods |
+| belongs to the first wave, or the round is late in any case | nothing |
+
+Eleven variants of `close-and-uneven` were played, once each: links of 6 to 12 ms, 61 or 62 hosts, and in eight of them 4 to 8 central droppers. Most of the attacked rounds are not owed.
+
+| Build | Of 550, in time | Late | Failed | Owed and missed, of about 220 |
+| --- | --: | --: | --: | --: |
+| Before | 445 | 68 | 27 | 8 |
+| This rule, without the wave | 461 | 44 | 38 | 5 |
+| and a motion is flooded at once where voters think long | 479 | 33 | 32 | 4 |
+| and the wave, three trips, [overtime](overtime.md), and other changes to floods | 458 | 59 | 24 | 2 |
+
+**We had blamed the wait, and it was the smaller cause.** In most late rounds the *quorum* came late. Ballots that trickle in hide a dropper, so the first list left after 1 s, and only then did the voters behind it hear the motion.
+
+| Wrong guess | What showed it |
+| --- | --- |
+| Where the forecast leaves no time, sign with the quorum | At full size on busy machines, calm rounds with 217 of 300 in favour were inconclusive. The first step is the heaviest, so its forecast is too long, and the rest of the ballots were just behind. Hence the wave |
+| A ballot is due until a timeout and a flood could have brought it | In a first round the timeout is a guess of 0.4 s. The wait then took the time that a real timeout needed |
+| The slowest of a quorum's ballots shows how long a step takes | Where voters think, those are a random sample, and their slowest is the farthest voter. Rounds were signed 0.3 s early, and inconclusive |
+| An eighth of slack on timed steps | Steps on a tree differed by about 2%. It is now a sixteenth, beside 50 ms |
+
+**What it costs.** A ballot that could have been saved with under about 90 ms to spare is given up. And on paths too long for a vote that is held for a silent agent, the tally is now inconclusive in time, where it was late with a winner.
+Two tests had demanded the old answers: `TestBallotsBehindALateAbstentionAreWaitedFor`, whose successor has one voter more, and `TestVotesHeldForASilentAgentAreWaitedForOnLongPaths`.

@@ -35,6 +35,8 @@ What bounds that risk:
 
 ## Tables for frequent keys
 
+[Tables of our own](#tables-of-our-own) have replaced these. The rule for what they accept is the same.
+
 **Problem.** Checks of frames and calls were 7 to 10% of a host at full size. Most come one or two at a time, under the keys of a few neighbours and openers.
 
 µs for each signature, on one core of a busy AMD EPYC, as the 5th percentile of 300 turns:
@@ -52,3 +54,30 @@ So fewer than 8 signatures go by table. A key earns one with 1% of those checks,
 Whatever it does not accept goes to the library. A forged signature under a frequent key therefore costs both checks. `TestATableChangesNoVerdict` tries each point of small order in the key and in the nonce, and each flipped bit.
 
 **Large batches stay as they were.** We guessed that cutting them below 94, where the library stops using its decoded keys, would gain. Its other method is faster there.
+
+## Tables of our own
+
+**Problem.** Checks of Ed25519 signatures were 15.5% of 170 busy hosts at full size under attack, and 18.5% of eleven full hubs. The library's table runs in constant time, so it reads every entry, and makes 128 additions.
+It lost to batches from 8 signatures on, and only 40 keys had one, where a hub checks the dockets of hundreds of junctions.
+
+**Choice.** Signed digits in variable time, on circl's field: 32 additions for the base, and 51 with 15 doublings for the key. All of a batch share one inversion. The formulas are ours, about 190 lines, and they meet no secret.
+They can only accept, as before. A test holds their products against the library's.
+
+µs for each signature, as the median on one busy core of an Intel Xeon. Without assembly, the library lacks AVX2 and circl lacks ADX, which is the nearest that we have to an ARM host.
+
+| Signatures at once | 1 | 1, after 16 MiB of other memory | 4 | 16 | 128 |
+| --- | --: | --: | --: | --: | --: |
+| Before | 21.2 | 31.4 | 21.3 | 19.0 | 15.6 |
+| First form | 17.1 | 23.6 | 13.6 | 12.9 | 12.7 |
+| Now, in a later run | 14.6 | 19.3 | 11.6 | 11.0 | 11.1 |
+| Before, without assembly | 38.0 | 45.7 | 45.4 | 27.8 | 22.6 |
+| First form, without assembly | 20.4 | 28.2 | 18.0 | 17.3 | 16.7 |
+
+48 real hosts, five times slow and overloaded by an attack and messages, ran once beside the build before, in slow time. The first form used 0.167 core for 0.174, delivered 14% more messages, and saved 46 rounds of 80 in time for 39.
+
+- **We expected 10 µs.** A multiplication takes 11 ns and there are about 620, but the inversion takes 3.3 µs more. On real hosts a quarter of the first form's time was waiting for memory, so the entries are now fetched together.
+- **The first form built a table as soon as a key had 12 uses.** Each junction signs one docket a beat, so all keys get there on one beat. By arithmetic, 256 tables of 135 µs would stop a slow hub's sorter for 170 ms, at each hub on a path.
+  That was found by reading. Tables are now 64 checks apart, and up to 512 keys have one, which is 10 MiB.
+- **That left a junction without most tables for the first 10 s of an attack,** when rounds are missed. So the junctions of a large mesh now build those of the others in their regions at the start, and at each manifest, 416 at most.
+  That takes up to 56 ms of a server's time beside the loop. In the first 8 s of an attack on 118 slow hosts, side by side once, the sorter's checks fell from 4.2 to 3.0% of the CPU, and all checks from 11.7 to 10.2.
+- **Not built:** AVX-512, which would make the lab's slow hosts quicker and no real one.

@@ -38,7 +38,7 @@ Played at half speed, that load then lost three more periods, in which 11 to 14 
 
 ## All scenarios, three times
 
-32 idle cores, in turn with 54ddc33. Up to five meshes ran side by side, all on one real disk. The build had [one more patch](patches/claim-for-a-decided-question.patch).
+32 idle cores, in turn with 54ddc33. Up to five meshes ran side by side, all on one real disk. The build also [gave back a claim for a decided question](peaks.md).
 
 | | 54ddc33: rounds saved | First | Second | Third |
 | --- | --- | --- | --- | --- |

@@ -5,7 +5,7 @@ A model that wrote none of them read each at ce2fd801, and another read the seco
 | ID | Verdict | The reason or the fix |
 | --- | --- | --- |
 | K10 | has a fix | The gateway can check the voters' signed answer to its own nonce before a close, so that a host which hides a newer order gets a refusal; only withholding, and forgery with a quorum's old keys, stay. |
-| K9 | partly fixed | Voters now count a dropped feeder until it is released; blocked closes, twice the limit in a sag, and drops that most voters forget at a restart stay. |
+| K9 | fixed | A tripped feeder counts until a step carries its gateway's signed word. |
 | KW6 | tried | Asking the sender's host again was built, and withheld an acknowledged message under one fast clock; with no such host in reach the two runs stand. |
 | UA10 | partly fixed | The downtime is now stored and read by the neighbours' clocks too; only clocks that go back together stay. |
 | K3 | partly fixed | An order's end is now worked out again when the voters answer; only clocks that are put right before any answer stay. |

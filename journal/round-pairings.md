@@ -94,3 +94,9 @@ record would be about a fifth cheaper, but errors in two sums could cancel, whic
 
 The opener syncs its motion before it sends it, for 25 ms at most. Otherwise a blackout just after an opening leaves agents
 that heard of a round and no host that remembers to close it. In `first-rounds.toml` that took 1.8 ms at the median and 8 to 16 ms at p99.
+
+## Slow rounds
+
+In a profile of 800 slow hosts under attack, records' checks took 8% of all CPU, and a batch held about one record. Rounds counted as opened together only within 62 ms, and the record of a late round never waited.
+Both now go by the round's age. In two plays under attack, a batch grew from 1.15 to 1.27 checks, and from 1.31 to 1.58, closers' checks included. Calm ones stayed at 4.3. Rounds in time did not change beyond the noise.
+Batching can gain little: the final exponentiation and the one shared pair are 2.7% of that profile.

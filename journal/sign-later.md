@@ -1,6 +1,6 @@
 # Sending votes ahead of their signature
 
-**This is deleted,** since it let a relay [change votes with no proof](bugs/XQ9-changed-votes-leave-no-proof.md). The code is in commit e7738002.
+**This is deleted,** since it let a relay [change votes with no proof](bugs/XQ9-changed-votes-leave-no-proof.md). The code is in commit e7738002. [A safe form](ahead.md) has since been built for calls and parcels.
 
 **The problem.** A round is three round trips of up to 40 hops each way. At every hop a relay checked a frame's signature, built a block, signed it and logged it before the vote went on.
 In a profile of the relay and its audits, frames' signatures were 28%, each frame's trees, receipts and log 34%, audits 24%, and the calls' own signatures 14%. The aim was a third of that, and all but the last part grow with the frames that are signed.

@@ -8,4 +8,4 @@ Found by a model-run test of the gateway, on real hosts.
 - **Cause.** A trip is repeated while the contact reads closed, and that held for such a coil too.
 - **Fix.** After a pulse that may have arrived, none follows until the contact has moved. That outlasts a restart while the gateway keeps the order.
 - **Cost.** If that one pulse is lost, the breaker is not shed, and the gateway pages.
-- **Tests.** `TestCoilThatTripsAndClosesGetsOnePulseWhileItsContactSticks`. The test of XG16 wanted three pulses here, and now wants one. The case on real hosts passes.
+- **Tests.** Such a coil now [gets no command at all](../guards.md): `TestCoilThatTripsAndClosesIsLeftAloneAndTheRestIsShed`.

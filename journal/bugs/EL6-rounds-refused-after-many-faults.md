@@ -1,6 +1,6 @@
 # EL6: a healthy quorum refuses a round after many faults
 
-State: open
+State: partly fixed
 
 Known issue (Voting): After many crashes, lost disks and changes of voters in a row, a healthy quorum can still refuse a round. Propose again, under a dated id.
 
@@ -12,4 +12,10 @@ Found by a batch of simulated schedules from seed 91000001, at f71701fa. Each br
 | 91054435 | Three disks were replaced within a second, while a fourth host was cut off | History is lost, so nobody can judge an id with no date |
 | 91055770 | All keys were rotated, 9 s earlier, in an authority of one voter | Its electorate is still handing over |
 
-**Test.** `TestSchedulesThatStillFailKeepEveryPromise` is an expected failure. A change to the simulator can turn these seeds aside.
+At d3151040, seed 730130598 was refused like the second, in one of 40,000 schedules, and was traced.
+
+- **Cause.** A voter with a new disk took two failed slots for stranded ones, and kept their ids as they were pruned. It alone named them to the others. One host's word is not enough to take an id, nor to drop it, so each of them doubted every id of that time, for a day.
+- **Fix.** A host doubts only the ids that were named, up to 256 (`history/unvouched.go`). Built into d3151040, that mends this seed and the second.
+- **Left.** The names are in memory, so a restart widens the doubt again. On disk they could miss a doubt that the last release had added meanwhile. The first and third seeds are not traced.
+
+**Tests.** `TestPrunedIDThatOneHostNamesCastsNoDoubtOnOthers`. Changes to the simulator have turned all four seeds aside, so no test shows what is left.

@@ -1,13 +1,12 @@
 # EY1: a crew's opening counts as the trip that was waiting
 
-State: open
-
-Known issue (Dispatching): If a crew opens a breaker while its trip waits, the order counts it as shed, and `outages` lists it. The restore leaves it open, and pages.
+State: fixed
 
 Found by a model-run test of dispatch, in one run on real hosts.
 
-**Cause.** The desk takes any opening after a step for that step's trip, unless the gateway had found the breaker open.
-
-**Not tried.** The report says that the trip has not left. But a standby may have sent it, so the desk would have to hear each of the breaker's gateways first.
-
-**Tests.** `TestFeederThatACrewOpensWhileItsTripWaitsIsNoPartOfTheOrder` is an expected failure, and `TestFeederThatACrewOpensBeforeAnOrderIsNoPartOfIt` its control.
+- **Cause.** The desk took any opening after a step for that step's trip, unless the gateway had found the breaker open.
+- **Fix.** A gateway stores, and reports as `untripped`, that no step's trip has left since the breaker last read closed. With no permit, such a breaker is no shed. Nor is one that only a standby sees open.
+- **Why not a mark `sent` in the order.** A withdrawal replaces the order, and a stuck breaker's trip was sent too. A gateway of version 6, or one that has lost its disk, would also seem to deny its trips. As it is, it says nothing, and the old rule holds.
+- **What is left.** That rule also holds for a crew's opening within 10 s of a trip that has left, and for one while the gateway is down after a crash with the trip due.
+- **Tests.** `TestFeederThatACrewOpensWhileItsTripWaitsIsNoPartOfTheOrder`, `TestStandbyThatFirstTellsOfACrewsOpeningMakesItNoShed` and `TestGatewayGivesItsWordOnlyForABreakerThatNoStepHasOff`.
+  The desk's stand-in for a gateway called the trip `due` after a crew's opening. It now says `done`, as a real one does.

@@ -56,7 +56,9 @@ Three more runs, at 50856c55 with disks on the shared drive, saved 51, 77 and 87
 
 **Still open.** Neither `small-stall` nor `overload-stall` has passed [three times running](../late-openings.md#all-scenarios-three-times) on a disk that five meshes shared. With disks in memory both have.
 In one other run a slot of the third period stayed empty. Two hosts had proposed one question, and the one that was refused claimed the next slot for a proposer that never came again.
-[This patch](../patches/claim-for-a-decided-question.patch) gives such a claim back. It passes the tests of rounds and `play`, but has not been through all of CI.
+Such a claim is [now given back](../peaks.md).
+
+**After an attack** that slow hosts cannot carry, closers can still [keep a hub full](../peaks.md#not-mended-an-attack-that-the-hosts-cannot-carry) once it has ended.
 
 **Tests.** `TestEveryRoundIsSavedFromTheThirdPeriodAfterAStall`, `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
 They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestOverloadPutsOffAFloodByNoMoreThanItself` replaces a test of the rule that caused the fault. It allows the overload's delay, and the same floods.
@@ -73,4 +75,4 @@ With [that mended](../budget.md), other machines saved 542, and 924 with no stal
 Since [a stall cuts nothing](../sparing-cuts.md), one run on 128 cores saved 878, and all 40 in the second period after it. With no stall it saved 963.
 That run missed 35 owed rounds in eight periods. In those that we read, trees had lost nothing but took 0.5 to 1 s a step, and up to 15 calls a period were flooded.
 
-**Played on 30 hosts,** a stall of 3 s costs no owed round where they are 3 times slow. At 24 times it costs 12, and all are saved again after 6 periods. `TestSlowHostsSaveWhatFastOnesDo` has this as an expected failure, and its control.
+**Played on 30 hosts,** a stall of 3 s costs no owed round where they are 3 times slow. At 24 times it costs 12, and all are saved again after 6 periods. Since [later changes](../peaks.md) that case passes in some builds, so `TestSlowHostsSaveWhatFastOnesDo` has 30 times as an expected failure, and its control.

@@ -1,8 +1,6 @@
 # GV1: An old row that sheds under an unknown name is held back after the upgrade
 
-State: limit
-
-Known issue (Switching): A gateway with an unconverted file can hold a shed back, and page. Convert the file first.
+State: fixed
 
 Found by a model's reading of the converter, and shown by tests of version 4 on today's bench. It is the cost of keeping [NG2](NG2-close-named-like-a-shed-is-repeated.md) fixed.
 
@@ -16,7 +14,7 @@ Found by a model's reading of the converter, and shown by tests of version 4 on 
   and a stamp shows that its state is no copy. The state of version 4 counts too, since that release recorded each command first.
 - **The upgrade stops, and not the shedding.** `check` used to call such a file sound. It now exits 1. The playbooks run the new package's `check` on each gateway's file before they install anything,
   so the machine stays on version 4 until the row has `closes`, or its level `sheds`.
-- **What is left, and why no gateway can mend it.** Each case has a twin that differs in nothing that the gateway can read, and in which the same command does harm. Both page.
+- **What that left, and why no gateway can mend it.** Each case has a twin that differs in nothing that the gateway can read, and in which the same command does harm. Both page.
   - After an upgrade by hand, past `check`, such a row is held back. Its twin is wired to the close coil. The contact's usual reading does not tell them apart, since a crew may have had the breaker open all along.
     Nor does a falling frequency, on which a reserve feeder closes.
   - A breaker with no position is not tripped in an event that began before a kill, a boot or a new state, even by that event's later orders. In its twin the pulse has left, and a second one toggles the breaker shut.
@@ -24,4 +22,5 @@ Found by a model's reading of the converter, and shown by tests of version 4 on 
 - **Built and taken out.** As in version 4, gateways' proposal sent a lone row once unless its name or its votes spoke against it, and stages on a register went by the order in the proposal's id. That passed the test below.
   A model-made second reading showed that any proposer can choose such an id, and so close a breaker with no permit.
 - **Not chosen.** A stamp without the file's change date lets a backup of a stopped gateway repeat a pulse.
-- **Tests.** `TestOldFileThatOnlyObeysShedsForAProposalWhateverItsOptionIsCalled`, an expected failure; the three after it; `.ci/check-gateway-files`; `TestNoNameLetsACloseGoAgainWhenAnOlderStateReturns`; `TestPlainCoilIsTrippedOnceInAnEventThroughCleanStops`.
+- **The end.** The gateway no longer runs `write` rows. Staging converts them, and refuses a file whose shed would be held back, so that the old gateway stays. A breaker with no position pages until it is given one.
+- **Tests.** `TestGatewayGuessesAtNoOldRow`; `TestStagingChangesNothingUnlessTheGatewayWouldStartAndShed`; `.ci/check-gateway-files`; `TestNoNameLetsACloseGoAgainWhenAnOlderStateReturns`; `TestPlainCoilIsTrippedOnceInAnEventThroughCleanStops`.

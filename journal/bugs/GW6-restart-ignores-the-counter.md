@@ -1,8 +1,6 @@
 # GW6: a permit outlasts a brief restart, though the operations counter has moved
 
-State: limit
-
-Known issue (Switching): With no operations counter, a restore closes a breaker that a crew has closed and opened again between two readings.
+State: fixed
 
 Found once, by the [model-run outside check](../outside-check-5.md#after-its-fixes), in `rota` with seed 1210021 at 16a79138.
 
@@ -11,4 +9,5 @@ Found once, by the [model-run outside check](../outside-check-5.md#after-its-fix
 - **Fix.** The count is stored with the permit. After a restart a close waits for the counter, and another count ends the permit.
 - **Tests.** `TestCountOfOperationsShowsACrewsSwitchingDuringARestart` and `TestCloseAfterARestartWaitsForTheCountOfOperations`. Both failed before.
 - **Second fix.** With no counter, [any gap ends the permit](../closes.md#gaps-in-the-watch): `TestOnlyACountOfOperationsCarriesAPermitOverABriefGapOrRestart`. More restores are then by hand.
-- **What is left.** Between two sound polls, a breaker that was left alone and one that was closed and opened read alike. The first must be restored, and the second not. Refusing to restore without a counter would end it, and end every restore on such equipment. `TestCloseAndOpeningBetweenTwoPollsEndAPermitThatHasNoCounter` is expected to fail.
+- **What that left.** Between two sound polls, a breaker that was left alone and one that was closed and opened read alike. The first must be restored, and the second not.
+- **Third fix.** [No restore closes](../guards.md) without the key `operations`, or while that counter cannot be read. Its word `"none"` accepts the risk, and no tool writes it. `TestNoRestoreFollowsACloseAndAnOpeningBetweenTwoPollsIfTheFileNamesNoCounter`.

@@ -1,6 +1,6 @@
 # K11: field commands are not authenticated
 
-State: open
+State: limit
 
 Known issue (Switching): No field protocol proves who sent a command, and the DNP3 driver has met no field device.
 

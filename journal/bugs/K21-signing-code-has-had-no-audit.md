@@ -1,6 +1,6 @@
 # K21: the signing code has had no audit
 
-State: open
+State: limit
 
 Known issue (Dealing with an intruder): The code that signs shares has had no outside audit, and its constant time was checked on one processor only.
 

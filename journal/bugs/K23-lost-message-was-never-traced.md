@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue (Sending messages): In an earlier batch of simulated schedules one message never arrived, and that was not traced.
+Known issue (Sending messages): A message may fail to arrive. This is rare, has been seen only in simulation, and has no known cause.
 
 Found by a model-run review of version 5's manual, journal and tests.
 

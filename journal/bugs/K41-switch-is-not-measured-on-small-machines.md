@@ -1,6 +1,6 @@
 # K41: a switch is not measured on small machines
 
-State: open
+State: limit
 
 Known issue (Recovering and upgrading): A switch costs three slots, and may cost more on small ARM machines or slow links.
 

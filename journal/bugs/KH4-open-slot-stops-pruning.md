@@ -18,7 +18,7 @@ Excepted slots keep their locks, are compared by new disks, and close as usual. 
 **What has no fix.** The slot itself stays `overdue`. The restarted voter may have an old disk, and those who answer may lie or not know. So one history in which a tally was saved, and one in which none was, show the same bytes.
 Only the absent voter's word tells them apart, and with a host that holds over a third there is no such word.
 
-With [referees](../referees.md) that takes 3f+1 voters, or a heavy one. Of five, one may be dead while another restarts.
+With [referees](../referees.md) that takes 3f+1 voters. Until they were [counted by hosts](../three-trips.md), a heavy one was enough. Of five, one may be dead while another restarts.
 `TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead` shows it.
 
 **It could strand a saved tally.** Seed 61015933 of 8408ae33 saved one among four voters. Within 1.5 s all lost power, and one was retired. The record was on no disk yet, since it waited 2 s for a lazy sync, and the three could not use their locks.

@@ -57,5 +57,11 @@ In the slower run it first blamed paths of up to 19 hops of 10 ms after 400 ms o
 Hosts that are over half busy cannot tell it from overload. On 4 cores of a busy machine the scenario still missed 13 owed rounds, and 6 slots were left out.
 With [sparing cuts](../sparing-cuts.md) it mostly misses none.
 
-**Two more rules** for close votes are in [late openings](../late-openings.md#two-rules-for-close-votes). Their tests are `TestCloseVoteThatOpenedLateEndsWithinADeadlineOfItsProposal` and `TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLoses`.
+**Two more rules** for close votes are in [late openings](../late-openings.md#two-rules-for-close-votes). Their tests are `TestCloseVoteThatOpenedLateEndsWithinADeadlineOfItsProposal` and `TestDecidingVoteThatTheTreeLosesIsAskedForWhileTheLaterStepsFit`.
 `late-with-a-bare-quorum` still fails with them.
+
+**Traced again, and not mended.** Eight seeds of `late-with-a-bare-quorum`, without messages, missed 10 of 156 owed rounds on links that were a tenth full. With the mean jitter as a fixed delay they missed 2 of 136, and at 100 Mbit/s 3 of 139.
+So neither queues nor rates are the cause. By reading, a bare quorum waits for its unluckiest voter in each of four steps, and the checker allows for the mean.
+
+Seed 68103 of `slow-mixed` had two late rounds of one authority. Droppers left its tree a bare quorum in a close vote. The opener waited for three ballots until 1.65 s, which left the 0.3 s that its last two rounds had needed, and the steps took 0.57.
+`usualSteps` should perhaps not count rounds from before a list. That was not tried. A standby then took over, and its first round needed a wide list.

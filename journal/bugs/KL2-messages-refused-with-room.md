@@ -58,3 +58,26 @@ Its tries got no answer for 9 s, and its messages live for 10. Only the relays c
 **Fix.** Bytes that are acknowledged as an outage ends do not count either. `TestBurstGainsNoCreditByAFalseOutage` shows it.
 
 **A receiver's host that lacks CPU** (EZ2). A model-run check gave it a tenth of the time, and 13 to 26% of the messages that were taken for it expired, in 4 runs of 4. Version 5 did the same. That is not traced, and has no test.
+
+**Declared rates** did not cure it: [declared-lines.md](../declared-lines.md#pacing) has the trials. A burst is now trusted with an eighth of its path's declared rate, which `TestBurstThatFitsTheDeclaredRateIsNotRefusedInABriefSqueeze` shows. `radio-bursts` then missed 4,000 to 7,000 owed messages, and [mending the relays](../mail-thin-lines.md) leaves 150 to 1,800.
+
+## A fast link that was taken for a slow one
+
+**How it showed.** `messages-on-a-long-path` passed in version 6, and later builds refused 0, 45 or 100 owed messages. Its links have 20 Mbit/s, and none was a fifth full.
+
+**Cause.** A relay's brake learns a link's rate from the bytes between two stalls, if three such samples agree. Frames that leave by the tick agree too, and a full one stalls for the 2 ms that were asked.
+So links were held for 2 s to what had lately been offered, about 1.6 Mbit/s. Each rise in the load then queued at a dozen hops in turn, and a round trip grew from 1.6 to 3.9 s.
+
+**Fix.** A rate is believed only if the frame waited for two thirds of the time that it would need at that rate. `TestFramesThatComeByTheTickAreNotTakenForALinksRate` shows it.
+The scenario misses no owed message, and is an ordinary case again. Of all its messages 10 expire, from 526, and the p99 is 3.0 s, from 4.4.
+
+**Wrong guess:** that the sender's credit was too mean for a long path. Leaving out of the backlog what an empty path holds cut the 45 to 27. Doubling the credit while windows still grow left 29, and let messages expire in two tests ([the patch](../patches/credit-for-long-paths.patch)).
+
+## "It carries 0 bytes a second"
+
+**How it showed.** In wide runs of the outside check, light flows were refused behind a few large messages, at measured rates of 0 to 11 kB a second.
+
+**Cause.** A lane's waiting counted from when it fell behind, and its bytes only once they were acknowledged. For the first round trip the rate was that of the light flow.
+
+**Fix.** No rate is believed until the bytes that it rests on come to as many as are on their way. `TestPathIsNotCalledFullBeforeItHasAnsweredTheBacklog` shows it.
+In 36 simulated runs with bursts of two or three large messages, on a path with room, 24 messages are refused, from 108. The wide runs were not repeated.

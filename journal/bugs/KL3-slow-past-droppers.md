@@ -31,3 +31,35 @@ A pause of a relay or of the far end did the same. Our first guess was the long 
 On its own seed and seeds 1 to 7, the scenario passes 7 times, as at f74d572, and passed 5 times before the fix. No owed message is missed in any. Seed 6 misses a round in all three builds.
 
 **Cost.** None that we measured.
+
+## Where searches carry the messages
+
+**How it showed.** In the seeds that we traced, the late flows had no routed path for the whole run, and lived on searches.
+
+**Causes.** A search of 3 kB made the next wait up to 5.8 s, which made that one larger still. And the second search left before the first could be answered, so it repeated it, and took the turn of the one that would have carried the backlog.
+
+**Fix.** A search to a host that has answered waits 1.5 s at most, unless the mesh is over its budget or this host is busy.
+
+| Build | Seeds over 5 s | Slowest message, s |
+| --- | --- | --: |
+| Before | 1 of 8 | 5.9 |
+| The wait of 1.5 s | 1 of 16 | 5.2 |
+| And the first search is repeated after 1 s, not 0.5 | 1 of 40 | 5.07 |
+| The wait alone, once first searches kept to their home (kept) | 1 of 28 | 5.06 |
+
+With homes the second search is the first wide one. Putting it off let more messages expire in `messages-on-thin-rings`, and one that was owed.
+
+**Cost.** Up to a third more floods in the seeds that need them. The first search still comes only after two or three losses, so the bound is not met.
+
+## Round a partition
+
+**How it showed.** A change of timing redrew `TestFlowsGetRoundAPartitionWhileMostSearchInVain`, and one flow took 6.8 s. The mesh's budget gave it no search, and ten tries of four paths each met hosts that were cut off.
+
+**Fix.** Others' searches pass it all that time, and their trails show who is left. One of a try's three copies now prefers hosts that were on a trail in the last 3 s. The other two do not, since trails can be forged and droppers are on them.
+
+| Six seeds | Slowest message of each, s |
+| --- | --- |
+| Before | 1.2, 1.6, 2.1, 2.2, 2.4, 6.8 |
+| With trails | 1.2, 1.6, 1.9, 2.0, 2.4, 2.8 |
+
+That is one seed's gain, and sets no bound.

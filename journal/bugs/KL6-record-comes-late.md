@@ -2,7 +2,7 @@
 
 State: limit
 
-Known issue (Voting): Voters behind droppers keep flooding their replies for an opener that never gets a quorum. Revoke hosts that stay suspect.
+Known issue (Voting): Voters behind droppers keep flooding their replies for an opener that never gets a quorum. Avoid hosts that stay suspect.
 
 Known from [outside-check.md](../outside-check.md). A voter that had committed asked for the record only at the deadline.
 

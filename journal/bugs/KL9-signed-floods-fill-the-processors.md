@@ -1,8 +1,8 @@
 # KL9: floods in signed frames fill processors that used to carry them
 
-State: open
+State: partly fixed
 
-Known issue (Voting): Behind relays that drop votes, a mesh with little CPU to spare has late and refused rounds, and can miss an owed one.
+Known issue (Voting): Routing around a relay that drops votes takes extra CPU. Without it, rounds are late, refused or missed. Size hosts with `qmesh plan`.
 
 Found by the project's own test, in `.ci/check-long`.
 
@@ -31,5 +31,7 @@ Other seeds lose more on four cores. 8e88a440 saved all 48 with each of these. O
 
 **Why it stays.** Without those signatures a relay can change votes and leave no proof. Cheaper floods were not tried, and real hosts were not measured.
 
-**Tests.** `TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot` is an expected failure, with seeds 4 and 5, since which of them loses a round changes with the build. Over 4 refused rounds, over 3 missed owed ones, or any other broken promise still fails it.
-Its control is `TestDroppersOnFiveCoresCostNoOwedRoundAndNoSlot`. Its other scenario still passes, as `TestLateRepliesOnFourCoresCostNoOwedRoundAndNoSlot`.
+**A second cause.** Floods went on while a tree was lossy and slow, and it was slow because of them. [Ending that](../peaks.md#floods-that-kept-themselves-going) saved 264 of 288 rounds over six seeds, where 234 had been.
+The cores are still full in an attack's first two or three periods, and late replies on seeds 2, 3 and 7 still have 4 to 10 rounds refused.
+
+**Tests.** `TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot` and `TestLateRepliesOnFourCoresCostNoOwedRoundAndNoSlot` were expected failures, and pass. The first has little to spare: one build in between had a round refused with seed 5.

@@ -1,18 +1,17 @@
 # KS3: a rogue opener could count a quarantined host for 10 s
 
-State: open
-
-Known issue (Dealing with an intruder): A compromised opener can count a culprit's votes while the proof spreads.
+State: fixed
 
 Found by reading the manual against itself. A proof takes up to 5 s to reach a voter, and the voter then allowed the opener another 5 s.
 
-**Fix.** A voter refuses a tally that counts a host whose proof it held before the round opened. `TestOnlyProofsFromBeforeTheOpeningStopATally` shows it.
+**First fixes.** A voter refused a tally that counted a host whose proof it held before the round opened, and later also one that it had held for 2 s ([XQ6](XQ6-culprit-is-counted-long-after-its-proof.md)). Within those 2 s a culprit's vote could still decide.
 
-**Cost.** An honest opener that gets a proof a whole round trip after a third of its voters loses that one round, and the refusals bring it the proof.
+**Fix.** There is no grace. A voter refuses a tally that has no quorum, or another verdict or amount, without the hosts whose proofs it holds. It looks when the tally comes, and again as its endorsement leaves, since a sync lies between.
+Commitments and closers' locks are never refused. [Spare ballots](../spare-ballots.md) has the options and their figures.
 
-**The two runs.** A voter has no proof yet. In one run there is none, and it must endorse. In the other one is on its way. It sees the same.
-For 2 s after a proof has come, an opener that ignores it also looks like an honest one that has yet to get it.
+**Cost.** A conviction just after the signing fails an honest round if the tally cannot spare that host. Openers wait a moment for three spare ballots. So it takes a vote that hangs on that host, more than three convictions at once, or spare voters that are too far away.
 
-`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+**What stays.** A voter has no proof yet. In one run there is none, and it must endorse. In the other one is on its way. It sees the same, so the promise names the moment of the endorsement.
 
-**A fix, by [a second reading](../limits.md).** A voter can refuse any tally that counts a host whose proof it holds, which may cost an honest round at each conviction; only a proof that is still on its way stays. It is not built.
+**Tests.** `TestVoterEndorsesOnlyATallyThatStandsWithoutItsCulprits`, `TestProofThatComesWhileTheDiskSyncsStopsTheEndorsement` and `TestLockIsFinishedThoughAVoterThatItNeedsIsConvicted`.
+The simulator catches the planted bugs `LET_A_CULPRIT_MAKE_THE_QUORUM` and `LET_A_CULPRIT_DECIDE`.

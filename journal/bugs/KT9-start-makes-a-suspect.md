@@ -10,6 +10,6 @@ Found by `TestPersonAtAShellVotesExportsAndVerifies`, which failed on two busy c
 
 **Fix.** A host's own start counts as the end of an outage.
 
-**Test.** `TestAHostThatStaysDownOrFlapsExcusesNoRelayForEver`.
+**Test.** `TestRelaysAreJudgedRightAfterAnOutageAndWhileAHostFlaps`.
 
-**Cost.** A host lists no suspect in its first 2 minutes. Its paths avoid them as before, and `qmesh route` shows that.
+**Cost.** A host listed no suspect in its first 2 minutes, until a start came to excuse [only the losses on its own paths](../suspects.md).

@@ -1,14 +1,14 @@
 # KW19: the status hid suspects, and passed claims on as facts
 
-State: partly fixed
-
-Known issue (Watching): `status` cannot name suspects for up to four minutes after a start or an outage, and a lasting outage can make a healthy relay look suspect.
+State: fixed
 
 Found by a model's reading of the journal. While any host was down, no suspect was shown. An opener could make others say that voting had stopped. "Ready" did not mean a path to a quorum.
 
-**Fix.** Suspects are hidden only for two minutes after an outage begins or ends, and for four if such changes go on. While it lasts they are shown, with the remark that it may explain them. A stop that rests on an opener's word names that host.
+**First fix.** Suspects were hidden only for two minutes after an outage begins or ends, and for four if such changes go on. While it lasts they are shown, with the remark that it may explain them. A stop that rests on an opener's word names that host.
 
-**Test.** `TestAHostThatStaysDownOrFlapsExcusesNoRelayForEver`.
+**Second fix.** An outage now excuses only the losses whose own paths it lay on, and a relay is tested before it needs attention: see [suspects](../suspects.md). Nothing is hidden any more.
+
+**Test.** `TestRelaysAreJudgedRightAfterAnOutageAndWhileAHostFlaps`.
 
 **Failed attempt.** Showing the suspicion during those two minutes as well blamed a healthy relay at once, in `TestEveryHostNamesTheDeadAndOnlyTheDeadAndRemembersWhoWasMissing`.
 
@@ -23,6 +23,4 @@ And agents that had all stopped still counted towards the winning share. See `wa
 **A false stop that the simulator found,** in 2 of 8,000 schedules: a host reported a fault and voted all the same, so an opener that had just saved a round counted no quorum. A host in the last tally now counts, unless its fault came later.
 `TestHostThatVotesInSpiteOfTheFaultThatItReportsLeavesNoFalseStop`.
 
-**While suspects are hidden** `status` and the console say that the host cannot tell, where they said that none is known: `TestStatusSaysWhenItCannotJudgeSuspects`, and in a browser `TestAHostThatHasJustStartedSaysThatItCannotJudgeSuspects`. A relay that drops a packet and one whose next hop has just died look the same to the sender. `TestRelaysAreJudgedRightAfterAnOutage` is the expected failure.
-
-**Cost.** A lasting outage can make a healthy relay look suspect.
+**While a host has just started** `status` and the console say that the host cannot tell, where they said that none is known: `TestStatusSaysWhenItCannotJudgeSuspects`, and in a browser `TestAHostThatHasJustStartedSaysThatItCannotJudgeSuspects`.

@@ -2,7 +2,7 @@
 
 State: limit
 
-Known issue (Switching): A Go actuator misses an order on a slow disk, or as it restarts on a busy host. Set `Config.Saved` and `Config.Missed`.
+Known issue (Switching): A Go actuator can miss an order on a slow disk, or as it restarts on a busy host, and then tells `Config.Missed`. With `Config.Saved` none waits for the disk.
 
 **Found by** the outside check. Seed 1 of `qmesh-blackbox drawn` missed 10 of 1,990 orders on 8 cores. Each had come within seconds of a restart of its actuator.
 
@@ -44,5 +44,8 @@ A record in the mesh only moves the wait to other disks. An agent that knows whi
 
 The miss that was not explained fits a stream that stalled while its host copied history. That is a guess. The actuator now also asks its host each second for newer rounds: the case "…though the stream has stalled".
 An order that reaches a starved host just before its expiry can still be late, and goes to `Config.Missed`.
+
+**Version 7: no miss is silent.** `Open` refuses a `Config` without `Missed`, which also gets the lapsed orders if `Lapsed` is not set: `TestNoOrderExpiresInSilence`.
+That deleted the path on which a start left expired tallies unverified. So every start now checks all rounds of the longest validity, as the gateway's always did.
 
 `TestOrderComesThoughItsRecordTakesAsLongAsItLasts` is expected to fail.

@@ -6,5 +6,5 @@ State: fixed
 - **How it showed.** After a pause it opened on "shed", with "hold" waiting.
 - **Cause.** It acted on each result in turn.
 - **Fix.** It first takes all that its host has, and goes from the newest.
-- **Test.** `TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause`.
+- **Test.** `TestExamplesObeyNoOrderThatWasOvertakenDuringAPause`.
 - **Cost.** None that is known.

@@ -8,6 +8,6 @@ Found by a model-run test of the clients. Version 3 did not have it.
 
 **Fix.** Only a tally whose time has come overtakes others.
 
-**Test.** `TestPythonExampleLetsNoTallyThatIsDatedAheadOvertakeAnOrder`.
+**Test.** The example now runs the actuator, which has `TestNoOldOrderPassesForANewOne`.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found a bug, how it showed, its cause, its fix and its test.
-The [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
+[Known bugs](../../docs/known-issues.md) and [the limits](../../docs/promises.md) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
 
@@ -88,7 +88,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FG26](FG26-conflict-unseen.md) | Conflicting orders raised no alarm, or did not page | fixed |
 | [FG27](FG27-dead-units-starve.md) | Dead units behind a converter made a sound meter stale | fixed |
 | [FG28](FG28-proposes-for-nothing.md) | A gateway proposed while its reading asked for nothing | fixed |
-| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | limit |
+| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | fixed |
 
 ## Handovers, open slots, and voting that stopped
 
@@ -197,7 +197,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KW16](KW16-full-cursor-passes-unsettled-slots.md) | A full cursor took a quorum's plain answers, and could silently miss a saved round | fixed |
 | [KW17](KW17-losses-that-passed-unseen.md) | Two kinds of loss in the store passed unseen | fixed |
 | [KW18](KW18-archive-signs-unlisted-files.md) | `archive` signed files that no index listed, and an archive that was cut back still verified | fixed |
-| [KW19](KW19-what-the-status-cannot-know.md) | The status hid suspects, and passed claims on as facts | partly fixed |
+| [KW19](KW19-what-the-status-cannot-know.md) | The status hid suspects, and passed claims on as facts | fixed |
 
 ## Known before: containment
 
@@ -205,8 +205,8 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | --- | --- | --- |
 | [KS1](KS1-thief-of-a-retired-key.md) | The thief of a retired key shut out its honest successor | fixed |
 | [KS2](KS2-rotated-cheat-votes.md) | A proved cheat voted again under a rotated key | limit |
-| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | open |
-| [KS4](KS4-restored-key-file.md) | Restoring a copy of the key file revived a credential that was replaced | partly fixed |
+| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | fixed |
+| [KS4](KS4-restored-key-file.md) | Restoring a copy of the key file revived a credential that was replaced | limit |
 | [KS5](KS5-connecting-without-pause.md) | A process that connected without pause kept the operator out | fixed |
 | [KS6](KS6-seat-keys-in-variable-time.md) | Seat keys signed in variable time | fixed |
 | [KS7](KS7-false-shares.md) | A false share convicts nobody | limit |
@@ -228,7 +228,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
 | [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
 | [KH9](KH9-collapse-with-too-little-cpu.md) | With too little CPU the mesh collapses | partly fixed |
-| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | open |
+| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | fixed |
 | [OV2](OV2-refusal-waits-for-the-slot.md) | A proposer that named a slot was refused only when that slot ended | fixed |
 | [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | partly fixed |
 | [KH11](KH11-seen-once-and-never-traced.md) | Three failures that were each seen once | open |
@@ -417,7 +417,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [GW3](GW3-late-reading-earns-a-permit.md) | A crew's opening earned a permit, if the gateway had been blind since its trip | fixed |
 | [GW4](GW4-damaged-state-stops-all-trips.md) | A gateway with a damaged state file never started again, and missed every shed | fixed |
 | [GW5](GW5-old-state-revives-a-permit.md) | A state of some seconds ago brought back a permit that a crew's switching had ended | fixed |
-| [GW6](GW6-restart-ignores-the-counter.md) | A permit outlasts a brief restart, though the operations counter has moved | limit |
+| [GW6](GW6-restart-ignores-the-counter.md) | A permit outlasts a brief restart, though the operations counter has moved | fixed |
 | [GW7](GW7-pause-just-before-an-operate.md) | A gateway that is frozen just before an operate still sends it | limit |
 | [GW8](GW8-close-just-before-a-shed.md) | A breaker that is closed just before a shed is not tripped | fixed |
 | [DP1](DP1-step-crosses-a-restore.md) | A step of a replaced order was saved after the restore | fixed |
@@ -520,7 +520,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | fixed |
 | [TG1](TG1-new-state-pages-for-an-undone-order.md) | A gateway with a new state paged for an operator's close that a later shed had undone | fixed |
 | [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | limit |
-| [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | limit |
+| [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | fixed |
 | [TO2](TO2-deploy-starts-a-stolen-host-of-another-branch.md) | `deploy.yml` started a revoked host that held another manifest of that number | fixed |
 | [TR1](TR1-only-voter-leaves-a-ceded-slot-open.md) | A slot that was ceded to an only voter stayed overdue for good | fixed |
 | [UA1](UA1-dropped-messages-leave-no-gap.md) | What a damaged inbox had dropped left no gap, if its sender's host was retired or its receiver moved | fixed |
@@ -596,7 +596,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [AC16](AC16-old-alarm-makes-a-sound-trip-a-failure.md) | An older shed's alarm made a sound trip a failure | fixed |
 | [K1](K1-opening-just-after-a-trip.md) | A crew's opening just after a trip earns a permit | limit |
 | [K4](K4-old-answer-passes-for-fresh.md) | An RTU's old answer passed for fresh, and hid a lockout | fixed |
-| [K5](K5-two-closers-on-two-machines.md) | Two gateways on two machines both close a breaker | limit |
+| [K5](K5-two-closers-on-two-machines.md) | Two gateways on two machines both close a breaker | fixed |
 | [K8](K8-closes-with-no-permit.md) | A reserve is closed whoever opened it | limit |
 | [K45](K45-report-judges-one-host.md) | A report judged one host alone | fixed |
 | [XD1](XD1-meter-ahead-of-the-contact-doubles-the-shed.md) | A meter that showed a trip before the contact doubled the shed | fixed |
@@ -752,7 +752,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XU18](XU18-pruned-id-is-called-another-question.md) | Pruned id is called another question | fixed |
 | [XU19](XU19-recovered-desk-invents-an-outage.md) | A recovered desk invented an outage | fixed |
 | [XU20](XU20-backup-from-before-a-renumbering-never-connects.md) | Backup from before a renumbering never connects | fixed |
-| [XV2](XV2-frozen-agents-look-well.md) | Frozen agents look well while no round is held | partly fixed |
+| [XV2](XV2-frozen-agents-look-well.md) | Frozen agents look well while no round is held | limit |
 | [XV6](XV6-outage-reads-as-ended.md) | A lasting outage read as ended | fixed |
 | [XV7](XV7-spare-beside-no-agents.md) | A host was to spare with no agent left | fixed |
 | [XV9](XV9-banner-covers-the-megawatts.md) | The warning covered the last known MW | fixed |
@@ -828,10 +828,10 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [BR5](BR5-first-archive-on-a-read-only-archiver-lacks-tallies.md) | A first archive on an archiver that lacks its history exits with 0 | fixed |
 | [BR6](BR6-follower-silently-skips-tallies-of-read-only-voters.md) | A follower skips the tallies of voters without their stores | fixed |
 | [BR7](BR7-read-only-neighbour-revives-a-replaced-credential.md) | A neighbour without its store revives a replaced credential | fixed |
-| [BS1](BS1-dead-sensor-blocks-restores.md) | A dead sensor at the voters blocks every restore | limit |
+| [BS1](BS1-dead-sensor-blocks-restores.md) | A dead sensor at the voters blocks every restore | fixed |
 | [BS2](BS2-restart-of-an-rtu-bars-a-reserve.md) | An RTU's restart barred its reserve for a sag | fixed |
-| [BS3](BS3-lost-pulse-stops-later-sheds.md) | One lost pulse stops the later sheds of a toggling coil | limit |
-| [BS4](BS4-takeover-pulses-again.md) | A takeover pulsed a toggling coil again | limit |
+| [BS3](BS3-lost-pulse-stops-later-sheds.md) | One lost pulse stops the later sheds of a toggling coil | fixed |
+| [BS4](BS4-takeover-pulses-again.md) | A takeover pulsed a toggling coil again | fixed |
 | [DP1b](DP1b-replaced-order-trips-once-more.md) | A step tripped while a new order's round was still open | fixed |
 | [DP1a](DP1a-unknown-slot-holds-up-a-rotation.md) | A slot with no known outcome holds up a rotation | limit |
 | [DP4](DP4-blank-desk-skips-a-pause.md) | A desk that had lost its memory skipped a pause between stages | fixed |
@@ -839,11 +839,11 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [DP6](DP6-drawn-shifts-that-still-fail.md) | 16 of 10,000 drawn shifts shed too much, or showed too little | fixed |
 | [K2](K2-large-order-does-not-settle.md) | A very large order did not settle | open |
 | [K3](K3-two-clocks-ahead-lose-an-order.md) | Two clocks that are ahead from the start lose an order | partly fixed |
-| [K6](K6-gateway-with-no-meter-sees-no-sag.md) | A gateway with no frequency meter sees no sag | limit |
+| [K6](K6-gateway-with-no-meter-sees-no-sag.md) | A gateway with no frequency meter sees no sag | fixed |
 | [K7](K7-returning-mesh-fights-scada.md) | A returning mesh replaced each feeder that SCADA had closed | fixed |
-| [K9](K9-blocked-closes-pass-the-limit.md) | A thief whose dropped feeders stay open passes the limit | partly fixed |
-| [K10](K10-gateway-knows-manifests-only-from-its-host.md) | A gateway knows manifests only from its host | open |
-| [K11](K11-field-commands-are-not-authenticated.md) | Field commands are not authenticated | open |
+| [K9](K9-blocked-closes-pass-the-limit.md) | A thief whose dropped feeders stay open passes the limit | fixed |
+| [K10](K10-gateway-knows-manifests-only-from-its-host.md) | A gateway knows manifests only from its host | limit |
+| [K11](K11-field-commands-are-not-authenticated.md) | Field commands are not authenticated | limit |
 | [K12](K12-id-is-saved-twice-after-clocks-and-a-disk-go-back.md) | An id is saved twice after clocks and a disk go back | open |
 | [K13](K13-second-lost-disk-counts-as-a-liar.md) | A second lost disk counts as a liar | open |
 | [K14](K14-stolen-old-keys-forge-old-tallies.md) | Stolen old keys forge old tallies | limit |
@@ -852,7 +852,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [K17](K17-resumed-snapshot-is-quarantined.md) | A host that is resumed from a snapshot is quarantined | limit |
 | [K18](K18-colluding-junctions-forge-bundles.md) | Colluding junctions pass off forged bundles | fixed |
 | [K20](K20-cheat-with-full-links-is-proved-late.md) | A cheat with full links is proved late | limit |
-| [K21](K21-signing-code-has-had-no-audit.md) | The signing code has had no audit | open |
+| [K21](K21-signing-code-has-had-no-audit.md) | The signing code has had no audit | limit |
 | [K22](K22-restart-forgets-a-repeat.md) | A restart of the receiver's host forgot the repeat that put a message in order | fixed |
 | [K23](K23-lost-message-was-never-traced.md) | A lost message was never traced | open |
 | [K24](K24-receiver-with-no-cursor-gets-repeats.md) | A receiver with no cursor gets repeats | limit |
@@ -872,9 +872,9 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [K38](K38-outage-in-the-trial-sends-all-back.md) | An outage in the trial sends all hosts back | fixed |
 | [K39](K39-proposal-in-the-instant-of-a-switch-waits.md) | A proposal in the instant of a switch waits | partly fixed |
 | [K40](K40-failing-build-with-no-way-back.md) | A failing build with no way back | limit |
-| [K41](K41-switch-is-not-measured-on-small-machines.md) | A switch is not measured on small machines | open |
+| [K41](K41-switch-is-not-measured-on-small-machines.md) | A switch is not measured on small machines | limit |
 | [KH4c](KH4c-fourth-trip.md) | A round of 3f+1 voters takes a fourth trip | limit |
-| [KL9](KL9-signed-floods-fill-the-processors.md) | Floods in signed frames fill processors that used to carry them | open |
+| [KL9](KL9-signed-floods-fill-the-processors.md) | Floods in signed frames fill processors that used to carry them | partly fixed |
 | [LS7](LS7-two-archivers-are-fewer-than-the-faults.md) | A pruned tally had fewer copies than its electorate tolerates faults | fixed |
 | [EO4](EO4-shares-are-not-copied-after-a-way-back.md) | Shares were not copied again after a way back | fixed |
 | [XM18](XM18-unwritten-message-repeats-unmarked.md) | A message that left unwritten comes again with no mark | fixed |
@@ -907,7 +907,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [ES2](ES2-old-stuck-trip-halves-an-order.md) | One old stuck trip halved a later order in a sag | fixed |
 | [ES3](ES3-local-shed-with-no-restore-stays.md) | A local shed with no restore could never be closed by name | fixed |
 | [ES4](ES4-anothers-local-shed-is-closed-by-name.md) | Another authority's local shed was closed by name | fixed |
-| [ES5](ES5-crews-breaker-counts-as-shed.md) | A crew's open breaker was counted towards an order | partly fixed |
+| [ES5](ES5-crews-breaker-counts-as-shed.md) | A crew's open breaker was counted towards an order | fixed |
 | [EG10](EG10-opening-crosses-its-withdrawal.md) | An order shed twice its amount when an opening crossed its withdrawal | fixed |
 | [CG1](CG1-converter-takes-a-reserve-for-a-trip.md) | The converter took a reserve's close for a trip | fixed |
 | [CG2](CG2-reserve-closes-though-its-count-has-moved.md) | A reserve was closed though its count had moved | fixed |
@@ -960,12 +960,12 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [OF3](OF3-report-trusts-the-culprits-archive.md) | A report trusted the accused's own archive | fixed |
 | [EL1](EL1-read-gives-up-on-a-round-that-is-being-closed.md) | A read gave up on a round that was being closed | fixed |
 | [EL2](EL2-closed-receiver-ends-its-successor.md) | A receiver that had been closed ended its successor | fixed |
-| [EL3](EL3-proof-at-an-opening-costs-the-round.md) | A proof that came just as a round opened cost that round | partly fixed |
+| [EL3](EL3-proof-at-an-opening-costs-the-round.md) | A proof that came just as a round opened cost that round | fixed |
 | [EL5](EL5-upgrade-ends-the-permits.md) | A gateway's upgrade from version 5 ends its permits | open |
 | [EY3](EY3-last-gateway-to-hear-is-replaced.md) | The last gateway to get the voters' word was replaced | fixed |
-| [EY1](EY1-crew-opens-a-waiting-feeder.md) | A crew's opening counts as the trip that was waiting | open |
+| [EY1](EY1-crew-opens-a-waiting-feeder.md) | A crew's opening counts as the trip that was waiting | fixed |
 | [EV1](EV1-trip-fails-as-it-leaves.md) | A trip that had waited was called failed as it left | fixed |
-| [EL6](EL6-rounds-refused-after-many-faults.md) | A healthy quorum refuses a round after many faults | open |
+| [EL6](EL6-rounds-refused-after-many-faults.md) | A healthy quorum refuses a round after many faults | partly fixed |
 | [XQ15](XQ15-false-record-steers-the-budget.md) | A false record steered the budget | fixed |
 | [CT1](CT1-rotation-in-a-wait-stops-sheds.md) | No gateway shed in a wait whose manifest also replaced keys | fixed |
 | [CT3](CT3-unconfirmed-shed-needs-a-propose-table.md) | An unconfirmed shed needed a propose table | fixed |
@@ -980,3 +980,65 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [EO7](EO7-manuals-install-cannot-read-the-manifests.md) | The manual's install during a recovery could not read the manifests | fixed |
 | [EL4](EL4-retirement-leaves-passed-slots-stranded.md) | Slots that an archive had gone past stayed stranded once their authority was retired | fixed |
 | [ER5](ER5-decisions-fails-when-a-term-begins.md) | `decisions` failed in mid-row if a term began while it ran | fixed |
+
+## Found in version 6, and in its fixes
+
+| | What happened | State |
+| --- | --- | --- |
+| [JF3](JF3-clock-step-passes-for-a-snapshot.md) | A clock that was set made hosts restart, as if from a snapshot | limit |
+| [JF4](JF4-slow-greeting-passes-for-a-snapshot.md) | A slow greeting made spokes restart, as if from a snapshot | fixed |
+| [JF5](JF5-deleted-voucher-is-not-written-again.md) | A voucher that was deleted under a running host was never written again | fixed |
+| [JM1](JM1-stored-gap-holds-up-own-messages.md) | A stored gap held up the messages within a host that had a new disk | fixed |
+| [JS2](JS2-rotation-in-an-outage-strands-the-host.md) | A short outage during a rotation stranded the host | fixed |
+| [JS3](JS3-unfinished-greetings-fill-the-memory.md) | A stranger's unfinished greetings took a host past 256 MiB | fixed |
+| [JS4](JS4-plain-text-in-the-log.md) | The HTTP server put plain text in a JSON log | fixed |
+| [JC2](JC2-console-doubts-healthy-voting.md) | The console doubted voting while every round was saved | fixed |
+| [JC5](JC5-host-behind-a-dropper-says-voting-has-stopped.md) | A host behind a dropper said that voting had stopped, and that it could vote | fixed |
+| [JC6](JC6-stuck-feeder-leaves-the-lists.md) | A stuck feeder leaves every list at the restore | fixed |
+| [JC7](JC7-totals-disagree.md) | The totals disagree, and a dead substation's feeder reads off | fixed |
+| [JC8](JC8-hosts-without-agents-look-well.md) | Hosts whose gateways had all stopped looked well | fixed |
+| [JU1](JU1-order-that-opens-nothing-exits-0.md) | An order by hand that opens nothing exits with 0 | fixed |
+| [JU2](JU2-order-by-hand-blinds-the-desk.md) | An order by hand blinds the dispatcher's host | fixed |
+| [JX1](JX1-plan-ignores-what-is-down.md) | `plan` and `draft` ignored what was down or quarantined | fixed |
+| [JX2](JX2-not-enrolled-passed-for-notes.md) | A column headed "Not enrolled" passed for notes | fixed |
+| [JX3](JX3-remark-hid-a-headings-unit.md) | "Usual MW (winter)" was said to lack a unit | fixed |
+| [ZP3](ZP3-own-stall-passes-for-silence.md) | A host took its own stall for another's silence | fixed |
+| [JF6](JF6-unfinished-shed-is-not-ordered-again.md) | An unfinished shed is not ordered again | fixed |
+| [JG1](JG1-drawn-closes-against-a-step.md) | Drawn tests show closes against a standing step | fixed |
+| [JS1](JS1-voting-never-resumes-after-a-split.md) | Voting does not resume after a split | fixed |
+| [JX4](JX4-rounds-archived-without-an-outcome.md) | Rounds read archived with no outcome | fixed |
+| [JX5](JX5-connected-voter-is-never-told.md) | Connected voters were never told of saved rounds | fixed |
+| [GT1](GT1-host-keeps-the-voters-word-until-it-is-old.md) | A host could keep the voters' word until it was old | fixed |
+| [GT2](GT2-order-stays-unsure-on-slow-links.md) | Over slow links a Go program's order stayed unsure | fixed |
+| [GT3](GT3-carried-permit-outlasts-a-pause.md) | A permit with no count outlasted a pause just after a restart | fixed |
+| [GT4](GT4-four-small-faults-of-the-guards.md) | Four small faults of the guards | fixed |
+| [GT5](GT5-mqtt-requests-leave-out-of-their-order.md) | MQTT requests could leave out of the order of their numbers | fixed |
+| [JF1](JF1-mqtt-reconnect-holds-up-trips.md) | After a reset of its MQTT connection, a gateway tripped none of 100 relays | fixed |
+| [JF2](JF2-large-mqtt-shed-drops-its-own-connection.md) | A shed of over 60 MQTT relays made the gateway hang up on a sound broker | fixed |
+| [GT6](GT6-gateways-stay-unsure-after-an-upgrade.md) | Gateways stayed unsure of the directives after an upgrade | fixed |
+| [GT7](GT7-oversized-docket-crashes-a-junction.md) | An oversized docket crashed a junction, or shut a true bundle out | fixed |
+| [GT8](GT8-docket-in-parts-is-packed-for-ever.md) | A docket in parts could be packed for ever | fixed |
+| [GT9](GT9-way-back-forgets-a-forger-of-dockets.md) | After a way back, version 6 does not quarantine a forger of dockets | limit |
+| [JA1](JA1-a-few-flows-starve-on-the-path-that-is-left.md) | A few flows starve on the path that is left | fixed |
+| [JA2](JA2-answers-to-searches-shut-the-fence.md) | Answers to a liar's searches shut their host's floods out of other regions | fixed |
+| [JL1](JL1-commitment-across-the-deadline.md) | A commitment whose sync spanned the deadline was never sent | fixed |
+| [JR1](JR1-former-voter-keeps-an-overdue-round.md) | A former voter kept a round overdue for good | fixed |
+| [JR2](JR2-backlog-outgrows-its-share.md) | A backlog outgrew its share, and other authorities stopped | fixed |
+| [PK1](PK1-standby-keeps-slots-with-late-tallies.md) | A standby behind a dropper kept slots that it could not save | fixed |
+| [PK2](PK2-unset-clock-erases-suspects.md) | A boot with an unset clock erased the list of suspects | fixed |
+| [CM1](CM1-a-long-audit-stalled.md) | A long audit stalled for 3 s every 85 pages, and made suspects of its path | fixed |
+| [GA1](GA1-transfer-goes-on-before-a-slow-breaker-moves.md) | `open` and `close` exited with 0 while an opposite command was on its way | fixed |
+| [GA2](GA2-not-done-and-the-breaker-closes.md) | `qmesh close` said NOT DONE, and the breaker then closed | fixed |
+| [GA3](GA3-sparing-in-a-stand-down-sheds-too-much.md) | To spare a feeder in a stand-down shed one too many | fixed |
+| [GA4](GA4-desk-misses-what-came-under-a-slow-clock.md) | A desk never learned what was saved while its clock was slow | fixed |
+| [GA5](GA5-desk-keeps-a-directive-whose-end-was-pruned.md) | A directive stood for good where its end had been pruned unread | fixed |
+| [GA6](GA6-restore-that-spares-trips-another-feeder.md) | `restore --except` had another feeder tripped first | fixed |
+| [GA7](GA7-close-that-took-exits-1.md) | `qmesh close` exited with 1 after 35 s, though the breaker had closed | fixed |
+| [SU1](SU1-honest-relays-are-named-as-suspects.md) | A split, a full link or a flapping one made honest relays suspects | fixed |
+| [SU2](SU2-link-that-is-always-reset-looks-up.md) | A link whose every connection was reset at once was never reported as down | fixed |
+| [SU3](SU3-only-relay-drops-replies-unnamed.md) | The only relay of a voter could drop its replies, pass the tests and never be named | fixed |
+| [SU4](SU4-replayer-frames-its-neighbours.md) | A host that repeated its own packets had its honest neighbours confirmed for junk | fixed |
+| [GA8](GA8-reserve-stays-open-after-a-close-by-hand.md) | After a close by hand, the next sag did not close a reserve | fixed |
+| [SU5](SU5-overloaded-mesh-lists-honest-suspects.md) | A mesh that an attack has overloaded lists honest suspects | open |
+| [RG1](RG1-floods-spread-between-regions.md) | With 3,000 slow hosts, one region's floods set off the next one's | open |
+| [FW1](FW1-starved-hosts-give-followers-a-gap.md) | On starved hosts, followers are told of a gap where slots were closed late | open |

@@ -1,8 +1,6 @@
 # TO1: a rotation that one host had got by hand freed a proved cheat
 
-State: limit
-
-Known issue (Dealing with an intruder): A rotation that one host got by hand can free a proved cheat. Revoke it.
+State: fixed
 
 Found by a model's reading of the check of manifests, and shown on hosts in one process. A host that was down when the cheat was proved got its rotation by `manifest install`. Its neighbours held the proof, and took the manifest.
 
@@ -24,5 +22,10 @@ A host that was the culprit's neighbour is still given the rotation by hand, sin
 **A model-made second reading** tried having each host refuse a rotation of a key that it has convicted. A thief of an old key could then split the mesh at will, by showing his evidence to some hosts before the manifest.
 So the limit holds as far as [KS2](KS2-rotated-cheat-votes.md)'s does.
 
-Since the third fix of KS2, such a rotation gives the culprit no vote among voters that held the proof first, unless the handover is forced.
-`TestCheatThatWasRotatedByHandHasNoVoteAfterAForcedHandover` is an expected failure, and `TestCheatThatWasRotatedByHandHasNoVoteAfterAPlainManifest` its control.
+**Third fix.** KS2's third fix holds up a plain handover, but an override asks no old voter. So a voter of a forced term that holds the proof signs no start until the host is readmitted or revoked (`term/override.go`).
+One that has signed a start goes on, since it has left the old term for good. A proof that comes after the start is KS2's limit.
+
+**Its cost.** The old voters stop at the override's slot, so the authority saves no round while the new ones wait. A thief of an old key can thus delay an override by one manifest. `publish` does not warn of that wait.
+
+**Its tests.** `TestCheatThatWasRotatedByHandHasNoVoteAfterAForcedHandover`, and `TestVoterThatHasSignedAForcedStartGoesOnAfterAProof`.
+The first was an expected failure that wanted a tally without the cheat. It now wants none until the readmission or revocation, and one after it.

@@ -8,4 +8,4 @@ Found by a model-run test of the gateway, on real hosts.
 - **Cause.** An order by hand skipped the pause between trips.
 - **Fix.** Each such pulse needs a fresh reading from after the order, after the last pulse has had its time, and `confirm_within` after the start. A standby sends none, since it cannot see the closer's.
 - **Cost.** A poll's delay for such a trip. If only a standby on another machine is left, it pages and does not shed that breaker.
-- **Tests.** `TestCoilThatTripsAndClosesGetsNoPulseWhileAnotherMayBeOnItsWay`. The case `second-shed-toggles-a-breaker-closed` passes.
+- **Tests.** Such a coil now [gets no command at all](../guards.md): `TestCoilThatTripsAndClosesIsLeftAloneAndTheRestIsShed`.

@@ -10,4 +10,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Cause.** round/voter.go `onTally` refuses only if the proof is older than the opener's own date on the motion. KS3 speaks only of the 5 s.
 - **Fix.** A voter also refuses such a tally once it has held the proof for 2 s, whatever the motion's date. Closers still finish a tally that is locked.
 - **Cost.** An honest opener that gets the proof 2 s after its voters loses the round.
-- **Tests.** `TestVoterThatHasHeldAProofForTwoSecondsEndorsesNoTallyThatCountsTheCulprit`.
+- **Tests.** `TestVoterEndorsesOnlyATallyThatStandsWithoutItsCulprits`, since [KS3](KS3-quarantined-host-counted.md) ended the 2 s.

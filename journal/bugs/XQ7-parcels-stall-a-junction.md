@@ -11,4 +11,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Fix.** [Waybills](../waybills.md) are deleted, so a junction takes nothing on trust. It looks for an excuse only before it draws up a proof: under the present manifest, and for a way that is not muted. It has no proof checked that would need an old manifest's graph, and the check of any proof needs one manifest at most. A parcel that waits is copied out of its frame.
 - **Cost.** Every junction checks every bundle again: about 9,000 checks a period on a hub of 800 hosts, against 2,650, by the earlier measurements.
 - **A first fix** looked for no excuse at all. A junction then handed its own host proofs that a true waybill refuted: 21 for 2,000 forgeries.
-- **Tests.** `TestNoParcelHasAJunctionLookUpAnOldManifest` and `TestTwoForgersInARowShutNothingOutAndFrameNobody`.
+- **Tests.** `TestTwoForgersInARowGiveAProofShutNothingOutAndFrameNobody`. With [dockets](../dockets.md) no junction reads a waybill, or a past manifest's graph.

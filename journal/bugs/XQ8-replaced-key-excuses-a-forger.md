@@ -11,4 +11,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Fix.** A waybill excuses only a bundle of its own manifest. Version 5 took no other on trust, so nothing that an honest junction has signed convicts it.
 - **What is left.** A forger can name the old manifest in its bundle too. That parcel is what an honest junction of version 5 signed if a manifest came while the bundle waited, so it convicts nobody. The next junction drops it and charges its link, as with a spoilt seal.
 - **Failed attempt.** Dropping each parcel that cites a waybill, unread, was as safe. But it also let off those whose waybills are false.
-- **Tests.** `TestAWaybillOfAnOlderManifestExcusesNothing` and `TestOnlyATrueWaybillOfTheJunctionBeforeExcusesAForgery`.
+- **Tests.** `TestOnlyATrueWaybillOfTheJunctionBeforeExcusesAForgery`.

@@ -13,3 +13,6 @@ Found by a model-run test of version 5, on real hosts.
 - **Fix.** The limit is lifted. The store already read the file without bbolt. Past 896 MiB a 32-bit build now writes it without, too: `store/draft.go` changes the nodes in memory, and `store/unmapped.go` writes them in bbolt's format and order. The format is unchanged.
 - **Cost.** There are two writers. The new one could replace bbolt, its map and the pinning everywhere. That was left, so that a fault of the new code can reach only hosts that were near their end. Version 5 on 32 bits still cannot write a file of that size.
 - **Tests.** `TestStoreOfOver2GiBTakesWrites` and `TestStoreOfOver4GiBInUseTakesWrites`, in a 32-bit build. `TestCommitsWithAndWithoutAMapAgree` mixes both writers at random, and has bbolt check each commit's pages.
+
+**Power cuts.** `TestPowerCutAtAnyStepOfACommitWithoutAMapLosesNoSyncedRow` drops, reorders and tears the second writer's unsynced writes after each of its steps. It found no fault, and fails if either of the two syncs is taken out.
+`TestNoFlippedBitHidesARowThatWasWrittenWithoutAMap` passes too.

@@ -1,0 +1,32 @@
+# An independent test of stand-down, sparing and switching by name
+
+A model-run tester who wrote none of [the directives](directives.md) read their code, and then ran real hosts and gateways from the manual. Two substations had DNP3, and three Modbus. Breakers lagged by up to 5 s, stuck and refused.
+
+**Time.** About 85 minutes for the three together, and not an hour on each: some of that went to [other checks](faults-of-version-6.md). The [first tester](second-reading-gateway.md) noted no time. By the commits it had about half an hour.
+
+| Feature | Tried on real hosts | Found, and fixed |
+| --- | --- | --- |
+| Stand down | In a rotation; two sags in it; every state lost; a paused gateway; one whose host was down; two resumes on one host; an approval from before | [GA4](bugs/GA4-desk-misses-what-came-under-a-slow-clock.md), [GA5](bugs/GA5-desk-keeps-a-directive-whose-end-was-pruned.md), both by reading |
+| `--except` | Bad names; while the other host leads; during a trip; in a stand-down; a sag; every state lost | [GA3](bugs/GA3-sparing-in-a-stand-down-sheds-too-much.md), [GA6](bugs/GA6-restore-that-spares-trips-another-feeder.md) |
+| `open`, `close` | Bad names; a transfer; commands that cross; Ctrl-C; a killed host; reserves, with every state lost | [GA1](bugs/GA1-transfer-goes-on-before-a-slow-breaker-moves.md), [GA2](bugs/GA2-not-done-and-the-breaker-closes.md), [GA7](bugs/GA7-close-that-took-exits-1.md), [GA8](bugs/GA8-reserve-stays-open-after-a-close-by-hand.md) |
+| `init --run` | Ready in 1.1 s, and in 1.8 to 2.0 s after Ctrl-C, a kill and a stop. Its line saved a tally each time | |
+| `orders` | The Python example. 100 orders through 23 kills of the command and its host: each was heard of, and the 8 repeats were marked | |
+
+No gateway closed against a stand-down, a hold by name, a lockout or a sag.
+
+| Run | Result |
+| --- | --- |
+| The gateway's seeded test of directives: 10,000 seeds from 121921911 before the fixes, and 10,000 from 56323224 with all but GA8's | None fails. It has no reserve |
+| Its seeded test of reserves: 500 from 173228126, with GA8's fix | None fails |
+| The desk's, which drew no wrong clocks until now: about 8,000 from 409909620 | Three fail: GA4 |
+| The same with all fixes: 10,000 from 905926148 | One fails, by the test's own fault: see below |
+| All three seeded tests of the desk, at the end: 700 from 323610593 | None fails |
+| Drawn watches of a control room: 40 from 144068345, and then 90 from 57798026 | One fails, GA7, and then none |
+| Four soaks on real hosts, of 15 to 22 minutes. Two dispatchers gave 1,264 commands side by side, beside kills, pauses, lost states and 37 sags | 1,745 commands at the breakers, and none against the manual. One alarm was false: a crew had closed the breaker as `open` ended. That judge was not tried on a planted bug |
+
+**The test's own fault.** In seed 905933317 a breaker was open by name, and a step named it too. The test's ending sent such a breaker no close, and then wanted it closed. It now sends that close after the restore, and wants the same.
+
+**Seen, and left.**
+
+- Each dispatcher's host carries a gateway's word by itself, so a close by name is followed by one or two more rounds. A command just then waited for 4 to 6 s.
+- Only a dispatcher's host shows a stand-down in `status`. A substation has it in its gateway's log and health.

@@ -1,0 +1,223 @@
+# Runs on many machines
+
+One machine cannot hold 800 slow hosts in real time, and slowed time does not show what waking and scheduling cost. Each question below was written down before its machines were borrowed.
+All runs are `qmesh-lab run` on 40 virtual machines of 8 cores, unless they say otherwise. Machines differ, so compare only within one table.
+
+## 1. Do dockets and packets ahead of their frame win back the missed rounds?
+
+And: what does each gain by itself, which gaps are best for bundles and dockets, can `gather` forget attacks, and where does the time go then?
+
+`field-hardware` for 20 s, with the attack from 4 s, seed 81001. The worst machine lost 61 to 76% of its time to others, and the median one about a quarter.
+
+| Build | Owed rounds missed | Refused by the budget | Core a host, worst period |
+| --- | --- | --: | --: |
+| e7738002 | 59 of 281 | 20 | 0.175 |
+| d3151040 | 185 of 268 | 212 | 0.153 |
+| Packets ahead, alone | 187 of 275 | 209 | 0.151 |
+| Dockets, alone | 185 of 279 | 213 | 0.150 |
+| Both, with bundles 62 ms apart and dockets 80 | 187 of 271 | 177 | 0.147 |
+| 31 and 40 ms | 206 of 278 | 237 | 0.162 |
+| 125 and 80 ms | 184 of 263 | 216 | 0.152 |
+| 62 and 80, with no memory of attacks | 195 of 279 | 198 | 0.151 |
+| 62 and 80, traced | 208 of 275 | 227 | 0.156 |
+
+**No: and these runs cannot tell the builds apart.** Calm rounds already took 1.3 s. The first two attacked periods failed, the budget then refused nine rounds in ten, and closers kept the floods going.
+We had guessed that checks were the limit. They are 12% of a hub's time, and a flood costs nearly the same whatever it carries, since its frames and dockets go by the clock.
+
+## 2. With no closers and no budget to hide it, what makes a flooded round slow?
+
+And does the bounded share for closers end that collapse?
+
+The same seed for 12 s, with the attack from 2 s, on other machines that lost as much. The build has scopes, the closers' share and the new rule for close votes.
+
+| Build | Owed rounds missed | In the warm-up | Core a host, worst period |
+| --- | --- | --: | --: |
+| e7738002 | 58 of 169 | 0 | 0.174 |
+| New | 129 of 167 | 17 | 0.156 |
+| with no budget | 123 of 149 | 38 | 0.176 |
+| and no closers | 118 of 157 | 24 | 0.159 |
+
+So neither was the cause: the flooded rounds themselves are too slow. Two more runs were cut off by their timetable, and we gave the machines back.
+
+## 3. On hosts that are three times slow and not five, where nothing collapses, what does each choice gain?
+
+
+For 8 s, with the attack from 2 s and no budget. The second pair has hosts at a server's speed, and almost no messages.
+
+| Build | Slow by | Owed rounds missed | p50 ms | Core a host |
+| --- | --: | --- | --: | --: |
+| e7738002 | 3 | 33 of 107 | 1,480 | 0.184 |
+| New | 3 | 71 of 94 | missed | 0.183 |
+| with bundles on a common beat of 160 ms | 3 | 83 of 93 | missed | 0.182 |
+| e7738002 | 1 | 0 of 116 | 1,090 | 0.114 |
+| New | 1 | 14 of 116 | 1,319 | 0.141 |
+| traced | 1 | 43 of 114 | 1,703 | 0.144 |
+
+**It still collapsed, since the machines were the limit, and not the emulated hosts.** At a server's speed a calm round took 1.2 s, and single hops stalled for 40 to 80 ms. We stopped that list after three runs.
+
+## 4. In slow time, which hides those stalls, what does each choice gain?
+
+The lab now takes `--dilate` on many machines. One machine needs 13 minutes for each row.
+
+With `--dilate 3`, for 8 s. Slow time reads CPU about 1.4 times too high, so these hosts are in truth seven times slow.
+
+| Build | Owed rounds missed | p50 ms | Core a host | Messages within their 2 s |
+| --- | --- | --: | --: | --: |
+| e7738002 | 8 of 127 | 1,340 | 0.201 | 54% |
+| New, with a beat of 160 ms | 85 of 127 | missed | 0.191 | 81% |
+
+So the new build has a fault of its own. Its trace showed calls held for 80 to 130 ms at hubs. A call made a hub read all the messages that had come before it, which e7738002 leaves for later.
+
+## 5. Is that all, and what do messages and junctions' checks still cost?
+
+The same for 6 s. The new build now reads calls and parcels before messages.
+
+| Build | Messages | Owed rounds missed, of 98 | p50 ms | Core a host | Median host sends, MB/s |
+| --- | --- | --: | --: | --: | --: |
+| e7738002 | all | 4 | 1,202 | 0.200 | 2.3 |
+| New | all | 57 | 1,638 | 0.192 | 1.8 |
+| with junctions' checks faked | all | 54 | 1,917 | 0.197 | 2.1 |
+| with 8 ms between a junction's batches | all | 56 | 1,716 | 0.188 | 1.8 |
+| e7738002 | almost none | 10 | 1,232 | 0.147 | 1.4 |
+| New | almost none | 41 | 1,612 | 0.144 | 1.1 |
+
+**Neither messages nor checks explain it.** A traced run was cut off by its timetable.
+
+## 6. Do the waits for bundles and dockets explain it?
+
+Played with six authorities and idle hosts, a flooded round takes 915 ms, against 749 at e7738002. A common beat also makes all bundles meet at the hubs at once.
+
+The same run as in 5, with hosts set to be 3.5 times slow. Slow time makes that about five. The new build now lets signed frames of votes overtake messages too.
+
+| Build | Owed rounds missed, of 87 | p50 ms | p99 ms | Core a host |
+| --- | --- | --: | --: | --: |
+| e7738002 | 0 | 1,124 | 1,400 | 0.245 |
+| **A common beat of 160 ms, and dockets that linger for 20** | 8 | 1,463 | missed | 0.240 |
+| A beat for each junction, and 10 ms | 16 | 1,672 | missed | 0.249 |
+| No beat, bundles 160 ms apart and dockets 40 | 23 | 1,744 | missed | 0.253 |
+| the same, with no body left out of a parcel | 46 of 86 | 1,965 | missed | 0.250 |
+| No beat, 160 and 10 ms | 67 of 85 | missed | missed | 0.247 |
+| No beat, 50 and 60 ms | 50 of 86 | 1,977 | missed | 0.247 |
+
+**No: we had it backwards.** The common beat is the best of these, and each shorter wait is worse. What a full hub pays for is the number of parcels and dockets.
+
+## 7. Do still fewer parcels help, and where does the time go with the beat? Do regions, mixed links and a death at the peak hold at full size?
+
+On the machines of 6, and with its scenario:
+
+| Build | Owed rounds missed | p50 ms | Messages within their 2 s |
+| --- | --- | --: | --: |
+| e7738002, from 6 | 0 of 87 | 1,124 | 73% |
+| d3151040 | 29 of 83 | 1,663 | 93% |
+| New, from 6 | 8 of 87 | 1,463 | 64% |
+| New, again | 23 of 85 | 1,660 | 55% |
+| traced and profiled | 33 of 83 | 1,801 | 50% |
+| with dockets that linger for 40 ms | 19 of 86 | 1,568 | 55% |
+
+Two more runs were cut off by their timetable. **So the new build misses somewhat fewer rounds than version 6, by no more than two of its own runs differ, and messages pay for that.** Version 5's speed is not won back.
+
+The traced round has 98 hops, and takes 2,003 ms:
+
+| Wire | Queues before a loop, and its work | Held at junctions | Voters | Opener | Opening, and the first timeout | Not followed, or no quorum |
+| --: | --: | --: | --: | --: | --: | --: |
+| 197 | 392 | 292 | 234 | 213 | 251 | 424 |
+
+At the four worst hubs that were profiled, a junction's sorting is 21% of the CPU, and its checks 10. Writing frames is 20, taking them 21, and the scheduler 9. The worst hub holds a reply for 22 ms, which is one batch.
+No one part is large. Only fewer floods, or fewer hops, would halve this.
+
+The other scenarios ran once each in real time. The worst machine lost 70 to 80% of its time to others, and rounds were missed before any attack or fault.
+
+| Scenario | Build | Owed rounds missed | In the warm-up | p50 ms | Last voter learns, p99 s | Messages | Machines' use |
+| --- | --- | --- | --: | --: | --: | --: | --: |
+| `slow-regions` | d3151040 | 431 of 1,146 | 183 | 1,527 | 32 | 95% | 76% |
+| | New | 400 of 1,144 | 143 | 1,339 | 16 | 83% | 73% |
+| `slow-mixed`, with loss | New | 33 of 475 | 11 | 781 | 6.9 | 96% | 41% |
+| `peak-failure` | New | 533 of 859 | 93 | missed | 6.4 | 87% | 50% |
+
+None gave a wrong answer, lost a tally or quarantined an honest host. On quieter machines d3151040 had missed 41 of 1,167 in `slow-regions`, so these rows say more about the machines than about the builds. Run them with `--dilate`.
+
+The build of 1 with no memory of attacks is kept as [a patch](patches/forget-attacks.patch), for the commit that it was tried on. No run has shown whether `gather` can do without that memory.
+
+## 8. Do fewer junctions, fewer tries of the tree, or other beats shorten a flooded round?
+
+Standbys make a third of the junctions, and so of the dockets. A tree that is tried beside floods loads the very hubs that the floods need. A play is far harsher on floods than real hosts, and cannot say.
+
+From here on, two groups of 20 machines ran side by side. This is the scenario of 6, with `--dilate 5`. "Lost" is the share of its time that the median machine lost to others.
+
+| Build | Group | Lost, % | Owed rounds missed | p50 ms |
+| --- | --- | --: | --- | --: |
+| e7738002 | b | 18 | 0 of 86 | 1,239 |
+| traced | a | 24 | 12 of 83 | 1,253 |
+| 6f4330eb | a; b | 16; 18 | 21 of 86; 23 of 84 | 1,572; 1,557 |
+| No tree beside floods (P) | b | 32 | 30 of 84 | 1,544 |
+| That, and standbys are no junctions (JP) | a; b | 21; 18 | 19 of 87; 18 of 84 | 1,507; 1,462 |
+| JP, with a beat of 110 ms; of 80 | a; b | 17 | 31 of 87; 39 of 85 | 1,650; 1,816 |
+| JP, with 20 ms between a junction's batches | a | 26 | 52 of 86 | 1,996 |
+| JP, with four times the bytes and frames in a link's turn | a | 32 | 28 of 86 | 1,678 |
+| P, with those turns, traced | b | 15 | 24 of 85 | 1,546 |
+
+Three more runs, all with no standby as a junction, outlasted their timetable while slots were closed. One of e7738002 refused its flags. **J and P together gain 6%, and J seems to slow closers. We took neither.**
+
+The two traces, in ms of the mean round:
+
+| Build | Wire | Queues and work | Held at junctions | Voters | Opener |
+| --- | --: | --: | --: | --: | --: |
+| e7738002 | 201 | 269 | 145 | 279 | 162 |
+| P | 201 | 337 | 233 | 308 | 320 |
+
+Eight hubs used the same CPU in both, and had both cores full. The slowest rounds were those of openers that are hubs themselves: up to 680 ms passed between the deciding reply and the next call.
+
+## 9. Does a beat for each junction's voters, with one docket each, keep the hubs from bursts?
+
+And what have the [new tables for signatures](ed25519-library.md) and the [shorter hold of messages](mail-at-hubs.md) gained? We put the longer holds of 8 down to the common beat, which brings all bundles to a hub at once.
+
+| Build | Group | Lost, % | Owed rounds missed | p50 ms |
+| --- | --- | --: | --- | --: |
+| **Those two changes, and the common beat** | a; b | 7; 17 | 4 of 87; 5 of 87 | 1,327; 1,397 |
+| [A beat for each junction](patches/beat-for-each-junction.patch) | a; b | 10; 13 | 4 of 85; 24 of 86 | 1,475; 1,587 |
+| that, of 120 ms | a | 11 | 4 of 87 | 1,356 |
+| that, of 160 ms, with JP | b | 13 | 7 of 87 | 1,463 |
+
+**No: we were wrong again.** The common beat is 150 to 190 ms quicker. Cheaper checks gained 160 to 240 ms, though they are only 8% of a hub's time; the hold of messages changed with them.
+All nine misses of the first row were late by 2 to 170 ms, after the first attacked period. We took them for close votes that had waited too long, so those now leave flooded steps one more beat.
+
+Four runs of the next build never began, since its file came too late. The machines stood idle for five minutes.
+
+## 10. Which of the other attacks, weights and links still cost rounds?
+
+None of them had run at full size since dockets. Each ran once for 12 to 18 s, on a fresh seed, with hosts set to 3.5 and `--dilate 4`, or 3 for the last. **The machines had become far noisier.**
+
+| Scenario | Lost, % | Owed rounds missed | p50 ms | Messages that arrived | Proved |
+| --- | --: | --- | --: | --: | --- |
+| `field-hardware-uneven` | 31 | 27 of 185 | 1,299 | 99.1% | |
+| `field-hardware`, with 20 forgers | 42 | 84 of 167 | 911 | 92.3% | all 20, within 1.5 s |
+| `thirty-central` | 26 | 115 of 235 | 1,826 | 91.8% | all 30, within 1.6 s |
+| `slow-relays` | 49 | 62 of 193 | 1,185 | 96.8% | |
+| `fifty-colluders` | 36 | 42 of 280 | 959 | 85.7% | 25, within 0.9 s |
+| `slow-mixed`, with loss | 51 | 0 of 360 | 350 | 100% | |
+
+None gave a wrong answer, lost a tally or quarantined an honest host. Two slots of `thirty-central` had no outcome when it ended. In `slow-mixed` one voter on a hub was never told of one tally, which a play did not repeat.
+
+## 11. Where does the time go when only long honest paths are left?
+
+And: is it messages that starve the hubs' junctions, and does version 5 close those rounds? Thirty central relays dropped all replies, for 8 s.
+
+Traced, 83 of 96 owed rounds were missed, and with almost no messages 94 of 101. But the median machine lost 42 and 55%, and the scenario of 9 then missed 43 of 87 too. **So these runs answer nothing, and 10 gives only upper bounds.**
+Four more outlasted their timetable, e7738002's among them.
+
+Two of those had counters in the junctions. A bundle waited 8 to 72 ms a second at worst for room on one trunk's link, and 0 to 13 with frames four times as large. So votes now get frames of 96 KiB on links that are declared fast. That has no figure of its own in rounds.
+
+## 12. On one steady machine
+
+32 cores with nothing else, `--dilate 10`, and the scenario of 6 on seeds 83001 to 83003. The two builds ran in turn, and filled 0.7 of the machine. A run takes four minutes.
+
+| Build | Owed rounds missed | Clear votes: p50 ms | p99 | Close votes: slowest | Last voter learns, p99 s | Messages within their 2 s, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| e7738002 | 0, 0, 0 of 87 | 1,152, 1,152, 1,110 | 1,409, 1,408, 1,451 | 1,783, 1,707, 1,718 | 5.3, 6.0, 8.4 | 63, 57, 61 |
+| aa53773e | 1, 0, 0 of 87 | 1,421, 1,364, 1,365 | 1,760, 1,688, 1,646 | 2,060, 1,954, 1,963 | 9.6, 7.4, 12.9 | 78, 79, 77 |
+
+**The misses are nearly gone, with every proof kept. But a round is still a fifth slower than version 5's, and has little to spare.** These runs agree within 4%, where the borrowed machines differ by 40%. Measure this way.
+
+The median is no better than the first row of 9, on other machines. So [the flocks](dockets.md#the-two-waits), the larger frames and the other changes since have shown no gain in it. Their tests show only that each does what it is for.
+
+The build of 1 with no memory of attacks has still not been tried in a run that could tell.
