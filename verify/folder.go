@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/archivedir"
+	"github.com/quarantine-mesh/qmesh/internal/format/archivedir"
 )
 
 // Findings is what a file or a folder shows. Of an archive's outcomes, which may be millions, it has only the sums.

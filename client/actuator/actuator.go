@@ -27,7 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/force"
+	"github.com/quarantine-mesh/qmesh/internal/format/force"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 

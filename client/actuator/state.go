@@ -15,7 +15,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/quarantine-mesh/qmesh/internal/durable"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable"
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/verify"

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/logqueue"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/release"
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/centre"
+	"github.com/quarantine-mesh/qmesh/internal/format/siem"
 	"github.com/quarantine-mesh/qmesh/internal/gateway"
-	"github.com/quarantine-mesh/qmesh/internal/logqueue"
-	"github.com/quarantine-mesh/qmesh/internal/release"
-	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 func newRoot() *cobra.Command {

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/settings"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/operator/feeders"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
-	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 func newGatewaysCommand() *cobra.Command {

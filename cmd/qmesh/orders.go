@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/client/actuator"
-	"github.com/quarantine-mesh/qmesh/internal/logqueue"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/logqueue"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 

@@ -8,9 +8,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/survey"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/survey"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable"
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
-	"github.com/quarantine-mesh/qmesh/internal/durable"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 

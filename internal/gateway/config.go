@@ -9,11 +9,11 @@ import (
 	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/settings"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field/dnp3"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field/modbus"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field/mqtt"
-	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 // Example is a configuration that explains every key.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable/durabletest"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
-	"github.com/quarantine-mesh/qmesh/internal/durable"
-	"github.com/quarantine-mesh/qmesh/internal/durable/durabletest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/siem"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
-	"github.com/quarantine-mesh/qmesh/internal/siem"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/durable"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable"
 )
 
 const (

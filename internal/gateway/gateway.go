@@ -22,11 +22,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
-	"github.com/quarantine-mesh/qmesh/internal/force"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/settings"
+	"github.com/quarantine-mesh/qmesh/internal/format/force"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
-	"github.com/quarantine-mesh/qmesh/internal/settings"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 

@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/siem"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
-	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 const (

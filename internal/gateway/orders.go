@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/siem"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
-	"github.com/quarantine-mesh/qmesh/internal/siem"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 

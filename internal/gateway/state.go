@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/durable"
-	"github.com/quarantine-mesh/qmesh/internal/force"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable"
+	"github.com/quarantine-mesh/qmesh/internal/format/force"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )

@@ -10,9 +10,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
+	"github.com/quarantine-mesh/qmesh/internal/format/siem"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
-	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 // One refused credential in refusalGap is logged, after a burst.

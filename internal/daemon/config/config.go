@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/quarantine-mesh/qmesh/internal/settings"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/settings"
 )
 
 // Example is a config file that explains every setting and changes none.

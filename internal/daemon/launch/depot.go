@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/release"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
-	"github.com/quarantine-mesh/qmesh/internal/release"
 )
 
 // ownProgram is the running binary, even after its file has been replaced.

@@ -15,10 +15,10 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/logqueue"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/release"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/logqueue"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
-	"github.com/quarantine-mesh/qmesh/internal/release"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/settings"
 	"github.com/quarantine-mesh/qmesh/internal/gateway"
-	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 // converter holds a file while its write rows become breakers and levels.

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/quarantine-mesh/qmesh/internal/durable"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/settings"
 	"github.com/quarantine-mesh/qmesh/internal/gateway"
-	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 // OriginalSuffix ends the name of the copy that is kept for the way back.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/archivedir"
+	"github.com/quarantine-mesh/qmesh/internal/format/archivedir"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )

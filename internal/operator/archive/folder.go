@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/quarantine-mesh/qmesh/internal/archivedir"
+	"github.com/quarantine-mesh/qmesh/internal/format/archivedir"
 	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/quarantine-mesh/qmesh/internal/archivedir"
+	"github.com/quarantine-mesh/qmesh/internal/format/archivedir"
 )
 
 const reportFile = "report.json"

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/survey"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
-	"github.com/quarantine-mesh/qmesh/internal/survey"
 )
 
 // risks are in order of harm: who controls the network, what stops working, and who can sway a vote.

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/settings"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
-	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 const defaultTimeout = 2 * time.Second

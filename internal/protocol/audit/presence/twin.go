@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
+	"github.com/quarantine-mesh/qmesh/internal/format/siem"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 // alarmTable maps a host to its latest twin alarm, and the same key with one more byte to its first.

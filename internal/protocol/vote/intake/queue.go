@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/siem"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
-	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 // Hosts that start together lose some of their first questions. So for startGrace a proposal waits for silent referees, and is not refused.

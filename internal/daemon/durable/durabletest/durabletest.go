@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarantine-mesh/qmesh/internal/durable"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable"
 )
 
 // Harm spoils a sealed file. What it returns fails the test unless that very file has since been set aside, and says where.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheVersionIsThatOfTheChangelogsFirstSection(t *testing.T) {
-	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	changelog, err := os.ReadFile("../../../CHANGELOG.md")
 	if err != nil {
 		t.Fatal(err)
 	}
