@@ -152,13 +152,19 @@ func (r *Rota) firstInGoodStanding() core.HostID {
 	return openers[max(0, slices.IndexFunc(openers, r.hasTurns))]
 }
 
-// needsOwnSlot reports whether a rival has cost this host a round, as a late or hidden claim can. It then opens only a slot that it owns.
+// needsOwnSlot reports whether a rival has cost this host a round, as a late or hidden claim can. Its proposals then wait for a slot that it owns.
 func (r *Rota) needsOwnSlot() bool {
 	return len(r.terms.Openers()) > 1 && r.lostIn > r.savedIn
 }
 
 func (r *Rota) owns(number uint64) bool {
 	return NextOwned(r.terms.Openers(), number, r.env.Self) == number
+}
+
+// sparesOwnSlot reports whether a round in a slot would be over in time for a retry in the next that this host owns.
+func (r *Rota) sparesOwnSlot(number uint64) bool {
+	spec, own := r.terms.Spec(), NextOwned(r.terms.Openers(), number, r.env.Self)
+	return own == number || spec.SlotStart(own).Sub(spec.SlotStart(number)) >= spec.Deadline
 }
 
 // foundNoQuorum reports whether a round, which may be nil, is newer than the last saved one and will have had its time to gather
@@ -178,14 +184,14 @@ func (r *Rota) savedLast() bool {
 	return r.saved != nil && r.saved.Opener() == r.env.Self
 }
 
-// NotMyTurn says why a slot is not this host's to open, or returns "".
-func (r *Rota) NotMyTurn(number uint64) string {
+// NotMyTurn says why a slot is not this host's to open, or returns "". A proposal that has named the slot gains nothing by waiting.
+func (r *Rota) NotMyTurn(number uint64, named bool) string {
 	self, order := r.env.Self, r.order(number)
 	holder, claimed := r.claims.Holder(order, number)
 	switch {
 	case claimed && holder != self:
 		return fmt.Sprintf("host %s has claimed slot %d", r.env.Manifest().Hosts[holder].Name, number)
-	case r.needsOwnSlot() && (!claimed || !r.owns(number)):
+	case r.needsOwnSlot() && (!claimed || !r.owns(number)) && (!named || !r.sparesOwnSlot(number)):
 		return waitsForOwnSlot
 	case !claimed && r.Acting(number) != self && !r.savedLast():
 		return "this host is a standby, and must claim a slot ahead"
@@ -198,7 +204,7 @@ func (r *Rota) NotMyTurn(number uint64) string {
 func (r *Rota) AwaitTurn(wanted uint64) {
 	present, first := r.terms.Present(), FirstClaimable(r.terms.Spec(), r.env.Wall())
 	r.waiting, r.named, r.claimedFor = true, max(r.named, wanted), ""
-	if wanted == 0 && r.Acting(present) == r.env.Self && r.NotMyTurn(present) == "" && r.NotMyTurn(present+1) == "" && len(r.claims[r.env.Self].Slots) == 0 {
+	if wanted == 0 && r.Acting(present) == r.env.Self && r.NotMyTurn(present, false) == "" && r.NotMyTurn(present+1, false) == "" && len(r.claims[r.env.Self].Slots) == 0 {
 		return
 	}
 	from := max(wanted, first)
@@ -223,8 +229,11 @@ func (r *Rota) AwaitTurn(wanted uint64) {
 	}
 }
 
-// TakeTurn notes that this host has opened the present slot.
+// TakeTurn notes that this host has opened the present slot. After a loss it claims its own too, in case the rival spoils this one.
 func (r *Rota) TakeTurn(m *tally.Motion) {
+	if r.needsOwnSlot() && !r.owns(m.Slot.Number) {
+		r.AwaitTurn(0)
+	}
 	r.waiting, r.lostIn = false, 0
 	r.giveBackAfter(max(m.Slot.Number, r.named))
 }
