@@ -45,5 +45,15 @@ The one late round of those last 11,000 had no declared rates, which `plan` assu
 With 1% loss on three fresh seeds, none of 2,519 was late with declared rates, and one of 2,738 without. Three splits of 10 minutes, declared and lossy, had none of 1,024 each. The plan had by then been fitted again, and asks 2 to 8% more of these links.
 Where processors are short, [the backlog still comes first](../peaks.md).
 
+**Pages of open rounds.** An unrelated change of timing made two rounds late again. In the seconds after the healing, history took as many bytes as the rounds.
+Each host beyond the split asked several peers at once, and each showed all 30 open rounds in 8 kB, though eight keep closers busy. A host now asks only for as many as it lacks of those eight.
+
+| Nine tight meshes, no declared rates, seeds 0 and 5 to 9 | Late, of about 640 | Over 2 s, with the first three periods | Over 1.5 s |
+| --- | --- | --- | --- |
+| Before | 2, 0, 2, 0, 0, 0 | 11, 5, 14, 6, 7, 1 | 28, 23, 28, 20, 28, 21 |
+| After | none | 1 each | 11, 17, 17, 10, 21, 15 |
+
+Seeds 1 to 4 had none late, before or after.
+
 **Tests.** `round/share_test.go`: 17 splits of 4 s to 10 minutes, and nine tight meshes with rates declared and not. Every round that opens three periods after the healing must be saved in time.
 `TestBacklogThatDoesNotCloseIsTakenUpAFewSlotsAtATime` now allows one slot at a time, where it wanted two to four.

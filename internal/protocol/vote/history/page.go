@@ -48,8 +48,9 @@ func digestOf(boundaries []byte) boundaryDigest {
 type pageStyle struct {
 	brief, seal bool
 	spared      spared
-	// noBacklog lets the page leave out rounds that have neither an outcome nor a lock.
+	// noBacklog lets the page leave out rounds that have neither an outcome nor a lock, once it shows someOpen open ones.
 	noBacklog bool
+	someOpen  int
 }
 
 func (q pageRequest) Put(w *wire.Writer) {
@@ -60,6 +61,7 @@ func (q pageRequest) Put(w *wire.Writer) {
 	w.Bool(q.seal)
 	q.spared.Put(w)
 	w.Bool(q.noBacklog)
+	w.Count(q.someOpen)
 	w.Count(q.doublings)
 	w.Raw(q.boundaries[:])
 }
@@ -131,7 +133,7 @@ func readPage(r *wire.Reader) *page {
 }
 
 func readPageRequest(r *wire.Reader) pageRequest {
-	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool(), readSpared(r), r.Bool()}, r.Below(maxDoublings + 1), boundaryDigest{}}
+	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool(), readSpared(r), r.Bool(), r.Below(enoughOpen + 1)}, r.Below(maxDoublings + 1), boundaryDigest{}}
 	r.Fill(q.boundaries[:])
 	return q
 }
@@ -163,7 +165,7 @@ func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		if at, has := q.have.Find(slot); has {
 			p.reached = max(q.have[at].From, q.From)
 		} else if !l.spares(q.spared, slot) {
-			size += l.addToPage(p, slot, q.noBacklog && i < pageSlots-1) // A page shows the slot at which it ends.
+			size += l.addToPage(p, slot, q.noBacklog && len(p.open) >= q.someOpen && i < pageSlots-1) // A page shows the slot at which it ends.
 		}
 	}
 	l.peer(asker).served.Spend(l.env.Now(), time.Duration(size/(3*firstRoom))*requestGap) // A large page counts as two or three.
