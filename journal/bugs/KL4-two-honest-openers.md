@@ -20,7 +20,10 @@ A rogue gains nothing: the claimant's round would have failed anyway. A voter se
 **Left.** If the links come back only after both hosts have opened, the slot fails openly. No quorum was joined at its opening, so it was not owed. A second such partition within a minute can still cost a slot.
 
 **Tried, for the owed slot that an opener leaves unopened after a hidden claim.** An opener that had lost a round to a rival went on opening any free slot, and not only those that it owns.
-In `TestHiddenClaimsCannotSpoilEveryRetry` it then saved nothing in 6 slots, since each retry fell in a slot that the rogue had claimed unseen. It was not kept: one unopened slot is the lesser loss.
+In `TestHiddenClaimsCannotSpoilEveryRetry` it then saved nothing in 6 slots, since each retry fell in a slot that the rogue had claimed unseen. It was not kept.
+
+**Kept instead.** Small drawing 12 missed such a slot: a flooder's claim reached 20 voters, and the opener heard none of it or its withdrawal too. A proposal that names its slot gains nothing by waiting, so it now opens,
+if its round would be over when the host's own slot begins, and the host claims that one meanwhile. Without that bound, a deadline of three periods saved nothing in two turns (`named_slot_test.go`). Other proposals still wait.
 
 Once both have opened, each side has shown its agents one motion, and a second would let an agent vote twice in a slot.
 
