@@ -221,3 +221,8 @@ Two of those had counters in the junctions. A bundle waited 8 to 72 ms a second 
 The median is no better than the first row of 9, on other machines. So [the flocks](dockets.md#the-two-waits), the larger frames and the other changes since have shown no gain in it. Their tests show only that each does what it is for.
 
 The build of 1 with no memory of attacks has still not been tried in a run that could tell.
+
+## 13. What does this release do at full size in true time, and does `large-utility` run at all?
+
+No run since dockets has been in true time beside version 6, and 3,000 real hosts have never run. One machine holds 800 only when dilated, and cannot hold the memory of 3,000.
+40 machines of 8 cores carry 800 and 1,951 hosts. `large-utility` gets 60.
