@@ -46,14 +46,16 @@ With 1% loss on three fresh seeds, none of 2,519 was late with declared rates, a
 Where processors are short, [the backlog still comes first](../peaks.md).
 
 **Pages of open rounds.** An unrelated change of timing made two rounds late again. In the seconds after the healing, history took as many bytes as the rounds.
-Each host beyond the split asked several peers at once, and each showed all 30 open rounds in 8 kB, though eight keep closers busy. A host now asks only for as many as it lacks of those eight.
+Each host beyond the split asked several peers at once, and each showed all 30 open rounds in 8 kB, though eight keep closers busy. A page now shows eight.
 
 | Nine tight meshes, no declared rates, seeds 0 and 5 to 9 | Late, of about 640 | Over 2 s, with the first three periods | Over 1.5 s |
 | --- | --- | --- | --- |
 | Before | 2, 0, 2, 0, 0, 0 | 11, 5, 14, 6, 7, 1 | 28, 23, 28, 20, 28, 21 |
-| After | none | 1 each | 11, 17, 17, 10, 21, 15 |
+| As many as a host lacks of eight | none | 1 each | 11, 17, 17, 10, 21, 15 |
+| **Eight** | none | 1, 1, 2, 1, 1, 4 | 15, 12, 12, 12, 25, 17 |
 
-Seeds 1 to 4 had none late, before or after.
+Seeds 1 to 4 had none late with either of the first two. The second cost fast links 2 s of 3.6, in half of the seeds: a closer that notices had told of four slots was shown those same four, which were too new to take up.
+We first blamed the page's size, and had a host ask for more after a quick one. That changed nothing.
 
 **Tests.** `round/share_test.go`: 17 splits of 4 s to 10 minutes, and nine tight meshes with rates declared and not. Every round that opens three periods after the healing must be saved in time.
 `TestBacklogThatDoesNotCloseIsTakenUpAFewSlotsAtATime` now allows one slot at a time, where it wanted two to four.
