@@ -184,6 +184,25 @@ func TestDeadVoterStaysDownWhileItsNeighbourRestarts(t *testing.T) {
 	}
 }
 
+func TestDeadVoterStaysDownWhenItGetsANewKey(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, sim.Layout(ring(5, 2)))
+	w.Hosts[2].Crash()
+	w.Run(12 * time.Second)
+	w.Rekey(w.Hosts[2], w.Hosts[0], true)
+	for range 150 {
+		w.Run(100 * time.Millisecond)
+		if w.watches[0].Refresh(); w.watches[0].Reach(2) == watch.Reached {
+			t.Fatalf("at %v the dead voter is within reach", w.Now())
+		}
+	}
+	w.Hosts[2].Start()
+	w.Run(5 * time.Second)
+	if w.watches[0].Refresh(); w.watches[0].Reach(2) != watch.Reached {
+		t.Error("the voter is out of reach after its start")
+	}
+}
+
 func TestNoSpareIsCountedOnVotersBehindAConfinedHost(t *testing.T) {
 	tooltest.Slow(t)
 	body := sim.Layout("a-b b-c c-a d-f e-f f-b f-c")

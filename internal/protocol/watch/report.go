@@ -184,8 +184,10 @@ func (w *Watch) hostRestarted(host core.HostID) {
 	w.keepLostLinks(host)
 	delete(w.reports, host)
 	delete(w.audience.watchers, host)
+	started := !w.rekeyed[host]
+	delete(w.rekeyed, host)
 	for _, neighbour := range w.env.Manifest().Neighbours(host) {
-		if held := w.reports[neighbour]; held != nil {
+		if held := w.reports[neighbour]; held != nil && started {
 			held.Lost = slices.DeleteFunc(held.Lost, func(lost core.HostID) bool { return lost == host })
 		}
 	}
