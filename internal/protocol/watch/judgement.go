@@ -279,7 +279,7 @@ func (j *judge) margin() {
 		j.Spare, j.SpareUnknown = 0, true
 		j.doubtUnsaved(last)
 	}
-	if j.Spare >= 0 && j.countsOnUnwitnessed() {
+	if j.Spare >= 0 && (j.countsOnUnwitnessed() || w.env.Now() < w.reach.rejoinedUntil) {
 		j.Spare, j.SpareUnknown = 0, true
 	}
 }

@@ -203,6 +203,27 @@ func TestDeadVoterStaysDownWhenItGetsANewKey(t *testing.T) {
 	}
 }
 
+func TestHostThatWasCutOffCountsNoSpareOnAVoterThatDiedMeanwhile(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, sim.Layout(ring(8, 2)))
+	w.Run(12 * time.Second)
+	w.Partition(0)
+	w.Run(10 * time.Second)
+	w.Hosts[4].Crash()
+	w.Run(10 * time.Second)
+	w.Heal()
+	for range 3000 {
+		w.Run(10 * time.Millisecond)
+		w.watches[0].Refresh()
+		if j := w.watches[0].Judge(0); j.Spare > 1 && !j.SpareUnknown {
+			t.Fatalf("at %v the spare is %d, with seven of eight voters up", w.Now(), j.Spare)
+		}
+	}
+	if j := w.watches[0].Judge(0); j.Spare != 1 || j.SpareUnknown {
+		t.Errorf("in the end the spare is %d, and unknown is %t", j.Spare, j.SpareUnknown)
+	}
+}
+
 func TestNoSpareIsCountedOnVotersBehindAConfinedHost(t *testing.T) {
 	tooltest.Slow(t)
 	body := sim.Layout("a-b b-c c-a d-f e-f f-b f-c")

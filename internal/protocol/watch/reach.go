@@ -43,6 +43,8 @@ type reach struct {
 	lostAt map[manifest.Link]time.Duration
 	// unreportedUntil is when the hosts that were last cut off will have repeated their reports.
 	unreportedUntil time.Duration
+	// rejoinedUntil is the same, for the last time that this host was cut off from most of the mesh.
+	rejoinedUntil time.Duration
 }
 
 func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b), B: max(a, b)} }
@@ -60,6 +62,7 @@ func (w *Watch) Refresh() {
 		}
 		return
 	}
+	wasInMinority := w.inMinority()
 	w.reach.lost = lost
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
 	w.env.Outages = core.Outages{Links: lost, Slow: w.env.Outages.Slow}
@@ -95,6 +98,9 @@ func (w *Watch) Refresh() {
 		if was.Reach == CutOff && w.Reach(host) == Reached && w.PastStartup() {
 			w.reach.unreportedUntil = w.env.Now() + w.repeatGap() + tick
 		}
+	}
+	if wasInMinority && !w.inMinority() {
+		w.reach.rejoinedUntil = w.reach.unreportedUntil
 	}
 }
 
