@@ -32,9 +32,10 @@ func TestConsoleOfAHostThatTakesNoPartGivesNoFalseAlarmAndNoFalseComfort(t *test
 	mesh.AwaitReady("a", "b", "c", "d")
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"), mesh.Agent("d"))
 	var result *client.Result
-	for try := 0; result == nil || result.GetLate(); try++ { // On a busy machine a round can truly be late.
-		result = hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(try, "/"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
-	}
+	hosttest.Eventually(t, "a round in time", func() bool { // On a busy machine one can truly be late.
+		result = hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(result.GetSlot(), "/"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
+		return !result.GetLate()
+	})
 	page := browsertest.Open(t, console.Address(address, credential))
 	page.MustSetViewport(360, 740, 2, true)
 	time.Sleep(time.Until(result.GetMotion().GetDeadline().AsTime())) // The console's host asks for the round only after this.

@@ -78,9 +78,10 @@ func TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart(t *test
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
 	// Halfway to the deadline, host d casts a ballot for its silent agent. A round that is slower has it.
 	var result *client.Result
-	for try := 0; result == nil || result.GetSilent() > 0; try++ {
-		result = hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(try, "feeder\u00a0"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
-	}
+	hosttest.Eventually(t, "a tally without that ballot", func() bool {
+		result = hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(result.GetSlot(), "feeder\u00a0"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
+		return result.GetSilent() == 0
+	})
 	page.Click(fmt.Sprintf(`.bars [title*="/%d:"]`, result.GetSlot()))
 	var text string
 	defer func() { t.Log(text) }()

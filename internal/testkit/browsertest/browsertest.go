@@ -2,11 +2,15 @@
 package browsertest
 
 import (
+	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime/debug"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,26 +68,50 @@ func Open(t testing.TB, url string) *Page {
 	return page
 }
 
+// lifetime is how long a browser may run. It only detects a hang.
+const lifetime = 4 * time.Minute
+
+// start runs a browser, and kills it when the test or its lifetime ends. Rod's launcher would wait for ever for one that hangs as it starts or closes.
 func start(t testing.TB) *rod.Browser {
 	t.Helper()
 	path, found := launcher.LookPath()
 	if !found {
 		tooltest.Missing(t, "Chromium")
 	}
-	chromium := launcher.New().Bin(path).Leakless(false).NoSandbox(os.Geteuid() == 0).
+	dir := tooltest.Must(os.MkdirTemp("", "chromium")) // That of t.TempDir may be too long for a socket's path.
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	ctx, cancel := context.WithTimeout(t.Context(), lifetime)
+	t.Cleanup(cancel)
+	chromium := exec.CommandContext(ctx, path, launcher.New().UserDataDir(dir).NoSandbox(os.Geteuid() == 0).
 		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").
-		Set("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*")
-	control, err := chromium.Launch()
-	if err != nil {
+		Set("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*").FormatArgs()...)
+	output := tooltest.Must(os.Create(filepath.Join(dir, "output")))
+	defer func() { _ = output.Close() }()
+	chromium.Env, chromium.Stderr, chromium.SysProcAttr = append(os.Environ(), "TMPDIR="+dir), output, &syscall.SysProcAttr{Setpgid: true}
+	chromium.Cancel = func() error { return syscall.Kill(-chromium.Process.Pid, syscall.SIGKILL) }
+	if err := chromium.Start(); err != nil {
 		t.Fatal(err)
 	}
-	browser := rod.New().ControlURL(control).NoDefaultDevice().WithPanic(func(err any) { t.Fatalf("%v\n%s", err, debug.Stack()) }).MustConnect()
-	t.Cleanup(func() {
-		_ = browser.Close() // The browser may hang up before it answers.
-		chromium.Cleanup()
-	})
-	return browser.Timeout(2 * time.Minute)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = chromium.Wait()
+	}()
+	t.Cleanup(func() { <-ended })
+	for {
+		said := tooltest.Must(os.ReadFile(output.Name()))
+		if control := controlURL.FindSubmatch(said); control != nil {
+			return rod.New().Context(ctx).ControlURL(string(control[1])).NoDefaultDevice().WithPanic(func(err any) { t.Fatalf("%v\n%s", err, debug.Stack()) }).MustConnect()
+		}
+		select {
+		case <-ended:
+			t.Fatalf("Chromium never listened: %v\n%s", chromium.ProcessState, tooltest.Must(os.ReadFile(output.Name())))
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
 }
+
+var controlURL = regexp.MustCompile(`(ws://\S+)\n`)
 
 // Await waits until the element that selector finds shows text.
 func (p *Page) Await(selector, text string) {

@@ -142,7 +142,15 @@ func (m *Mesh) Do(name string, f func(*node.Node)) {
 		defer close(done)
 		f(n)
 	})
-	<-done
+	var limit <-chan time.Time
+	if !m.fake {
+		limit = time.After(Patience(m.t))
+	}
+	select {
+	case <-done:
+	case <-limit:
+		m.t.Fatalf("the loop of host %s hangs, or has ended", name)
+	}
 }
 
 // AwaitReady waits until each host has caught up, and may vote.
