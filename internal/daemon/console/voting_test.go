@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,7 +46,12 @@ func TestAHostBehindADropperSaysThatItHearsNothing(t *testing.T) {
 	options, ended, drop := mesh.Options("e"), make(chan error), make(chan func(), 1)
 	options.Build = func(env *core.Env, post func(func())) *node.Node {
 		f := intruder.Enter(env, func(intruder.Act) {})
-		drop <- func() { post(func() { tooltest.Must(0, f.Start(intruder.Attack{Do: "drop-relay", Share: 1})) }) }
+		drop <- func() {
+			post(func() {
+				tooltest.Must(0, f.Start(intruder.Attack{Do: "drop-relay", Share: 1}))
+				env.Ports[core.PortHistory] = func(core.Packet) {} // Or the leaf may happen to copy its tallies, and so hear something.
+			})
+		}
 		return f.Node
 	}
 	go func() { ended <- host.Run(t.Context(), options) }()
@@ -55,14 +61,17 @@ func TestAHostBehindADropperSaysThatItHearsNothing(t *testing.T) {
 		hosttest.KeepVoting(t, mesh.Agent(name))
 	}
 	var proposing sync.WaitGroup
+	var proposed atomic.Int32
 	proposer := mesh.Agent("a")
 	t.Cleanup(proposing.Wait)
 	proposing.Go(func() {
 		for i := 0; t.Context().Err() == nil; i++ { // Each waits for the next slot.
-			_, _ = proposer.Propose(t.Context(), &client.Proposal{Authority: "main", Id: fmt.Sprint(i), Options: []string{"shed", "hold"}})
+			if _, err := proposer.Propose(t.Context(), &client.Proposal{Authority: "main", Id: fmt.Sprint(i), Options: []string{"shed", "hold"}}); err == nil {
+				proposed.Add(1)
+			}
 		}
 	})
-	time.Sleep(20 * time.Second) // Rounds become a habit.
+	hosttest.Eventually(t, "rounds to become a habit", func() bool { return proposed.Load() > 20 })
 	(<-drop)()
 	time.Sleep(20 * time.Second)
 	page.Await("#ready", "hears nothing")
