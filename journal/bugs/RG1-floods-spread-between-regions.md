@@ -6,4 +6,6 @@ Known issue (Voting): On thousands of slow hosts whose regions share hubs, an at
 
 Found by plays of `large-utility`. [The journal](../storms.md) has the cause and the figures.
 Relays that refuse floods by their lag contain it, but then an honest path may not deliver. We kept the promise, and that rule [as a patch](../patches/busy-relays-refuse-floods.patch).
-The build without it has not been played at that size, and no test is that large.
+
+**Test.** `TestDroppersBesideBusyHubsCostNoRoundInOtherRegions` has 300 hosts, so slow that their hubs are 0.76 busy when calm, and 20 droppers in a clump.
+The four authorities with no dropper in their regions miss 5 of 16 rounds. They miss none if nothing is dropped, and none with the patch.

@@ -1,8 +1,15 @@
 package play
 
 import (
+	"io"
+	"slices"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/run"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -18,5 +25,42 @@ func TestDroppersInOneRegionCostNoRoundAndLittleFarAway(t *testing.T) {
 		if got := r.Figures[key]; got == 0 || got > most {
 			t.Errorf("%s is %g, and may be %g", key, got, most)
 		}
+	}
+}
+
+// These hubs are about 0.75 busy when calm, as those of large-utility are. Without the droppers no round is late.
+func TestDroppersBesideBusyHubsCostNoRoundInOtherRegions(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	tooltest.ExpectFailure(t, "RG1", "were missed in regions without a dropper")
+	const text = `
+warmup = "4s"
+duration = "8s"
+mesh.topology = "../topologies/grid300.csv"
+hosts.cpu_slowdown = 21.0
+voting = {authorities = 15, agents_per_authority = 60, placement = "regional", aligned = false}
+event = [{at = "0s", do = "drop-relay", only = "votes", share = 0.8, count = 20, pick = "adjacent"}]
+`
+	p, r, err := Run(t.Context(), tooltest.Must(scenario.Parse("../../../../scenarios/played.toml", []byte(text), nil)), io.Discard, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	scopes := scope.New(new(run.Body(p, make([]string, len(p.Hosts)))))
+	owed, missed := 0, 0
+	for _, round := range r.Rounds {
+		region := scopes.Ring(scope.Reach{Authority: manifest.AuthorityID(round.Authority), Ring: scope.RegionRing})
+		attacked := slices.ContainsFunc(r.Effects[0].Hosts, func(host int) bool { return region.Has(manifest.HostID(host)) })
+		if attacked || !round.Owed || round.Opens < 0 {
+			continue
+		}
+		if owed++; round.Ending != check.Saved {
+			missed++
+		}
+	}
+	if owed < 8 {
+		t.Fatalf("only %d rounds were owed far from the droppers", owed)
+	}
+	if missed > 0 {
+		t.Errorf("%d of %d owed rounds were missed in regions without a dropper", missed, owed)
 	}
 }
