@@ -218,3 +218,38 @@ func TestSparedFeederIsTrippedForASagAndForNoStep(t *testing.T) {
 		b.turnOff()
 	})
 }
+
+func TestDispatchersTripThatIsStoppedOrWaitsHoldsUpNoTripForASag(t *testing.T) {
+	spare := func(b *bench) { b.give(b.directiveOf(step.Directive{Do: step.Spare, Feeders: []int{ours}})) }
+	makeUp := func(b *bench) { b.give(b.stepAfter(b.saved[0], []int{ours}, []int{theirs})) }
+	for name, story := range map[string]func(*bench){
+		"a step, then spared":      func(b *bench) { b.rotate(ours); time.Sleep(3 * second); spare(b) },
+		"a step, then stood down":  func(b *bench) { b.rotate(ours); time.Sleep(3 * second); b.standDown() },
+		"by name, then spared":     func(b *bench) { b.byName(step.Open); time.Sleep(3 * second); spare(b) },
+		"by name, then stood down": func(b *bench) { b.byName(step.Open); time.Sleep(3 * second); b.standDown() },
+		"unsure":                   func(b *bench) { b.with(func() { b.pastUnread = true }); b.replace(); makeUp(b); b.g.enter(b.saved) },
+		"no word from the voters":  func(b *bench) { b.with(func() { b.cutOff = true }); makeUp(b) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onTable(t, dualUse, func(b *bench) {
+				b.rotate(theirs)
+				b.with(func() { b.stuck = true })
+				b.automatic("shed", "30")
+				story(b)
+				time.Sleep(second)
+				b.with(func() { b.stuck, b.commands = false, nil })
+				if time.Sleep(3 * second); len(b.sent()) != 1 {
+					t.Errorf("once the breaker could move, it has sent %q", b.sent())
+				}
+			})
+		})
+	}
+	onTable(t, dualUse, func(b *bench) {
+		b.rotate(theirs)
+		b.with(func() { b.cutOff = true })
+		makeUp(b)
+		time.Sleep(second)
+		b.automatic("shed", "30")
+		b.want(second/2, "trip=1", "")
+	})
+}

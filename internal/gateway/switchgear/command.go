@@ -87,11 +87,23 @@ func (o *Output) shedToSend(v View) *Task { return o.shedInForce(v, !v.Standby) 
 // shedInForce returns the task that asks for most, of those that would raise the output.
 func (o *Output) shedInForce(v View, withSteps bool) (most *Task) {
 	for _, t := range o.Tasks {
-		if (withSteps || !t.Dispatched()) && o.live(t, v) && !t.Lowered && !o.lowers(t, o.position(v)) && (most == nil || t.To >= most.To) {
+		raises := (withSteps || !t.Dispatched()) && o.live(t, v) && !t.Lowered && !o.lowers(t, o.position(v))
+		if raises && (most == nil || cmp.Or(cmp.Compare(t.To, most.To), cmp.Compare(readiness(t, v), readiness(most, v))) >= 0) {
 			most = t
 		}
 	}
 	return most
+}
+
+// readiness ranks the sheds that ask for as much, so that none waits behind one that is locked, or behind a step that needs the voters' word.
+func readiness(t *Task, v View) int {
+	switch {
+	case v.Lock(t) != Lock{}:
+		return 0
+	case t.Step:
+		return 1
+	}
+	return 2
 }
 
 // Next returns the command that is called for now, if any.
@@ -243,8 +255,10 @@ func (o *Output) WantsAgain(question string, v View) *Order {
 }
 
 // Withdrawn reports whether an attempt that is under way should be given up, since a newer order stands or its own has ended.
+// A step's trip that still waits for the voters' word also makes way for one that need not.
 func (o *Output) Withdrawn(c Command, v View) bool {
-	return o.overtaken(c.Task) || c.Stage == Barred || (v.Left(c.Order) == 0 && c.Task != o.command)
+	inTheWay := c.stepTrips() && readiness(cmp.Or(o.shedToSend(v), c.Task), v) > readiness(c.Task, v)
+	return o.overtaken(c.Task) || c.Stage == Barred || ((v.Left(c.Order) == 0 || inTheWay) && c.Task != o.command)
 }
 
 // Busy reports whether an order in force has yet to take.

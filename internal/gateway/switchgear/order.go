@@ -209,6 +209,8 @@ func (t *Task) overtakes(earlier *Task) bool {
 		return t.Kind != RestoresOthers && (t.ByHand || !t.takesBack())
 	case t.takesBack():
 		return t.ByHand || !earlier.ByHand
+	case t.Directive: // Another may yet stop it, and a sag's trip must then go on.
+		return earlier.Directive
 	}
 	return !t.OnlyAdds()
 }
