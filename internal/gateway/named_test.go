@@ -126,6 +126,39 @@ func TestStandDownLetsABreakerBeOpenedByNameAndASagOrStandDownLetsNoneBeClosed(t
 	}
 }
 
+func TestSwitchingByNameIsNotDoneWhileACommandOfAnotherProcessMayYetShow(t *testing.T) {
+	for name, reporter := range map[string]func(b *bench, twin *site) *site{
+		"a standby":  func(_ *bench, twin *site) *site { return twin },
+		"a takeover": func(b *bench, twin *site) *site { b.stop(); time.Sleep(second); return twin },
+		"a restart":  func(b *bench, twin *site) *site { twin.stop(); b.restart(second); return b.site },
+	} {
+		for earlier, verb := range map[step.Verb]step.Verb{step.Open: step.Close, step.Close: step.Open} {
+			t.Run(fmt.Sprint(name, " and ", verb), func(t *testing.T) {
+				onTable(t, dualUse, func(b *bench) {
+					twin := b.addSite(stationTables + dualUse)
+					b.set("position", flag(verb == step.Open))
+					time.Sleep(time.Minute)
+					b.with(func() { b.stuck = true })
+					b.byName(earlier)
+					time.Sleep(second)
+					s := reporter(b, twin)
+					b.byName(verb)
+					done := func() (is bool) {
+						s.g.locked(func() { is = s.g.report().Breakers[0].Order.Stage == report.Done })
+						return is
+					}
+					if time.Sleep(7 * second); done() {
+						t.Fatal("it is done, and the breaker may be about to move")
+					}
+					if time.Sleep(4 * second); !done() {
+						t.Error("it is not done, though nothing has moved")
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestSwitchingByNameIsNotDoneWhileAnOppositeCommandMayYetShow(t *testing.T) {
 	for name, c := range map[string]struct {
 		earlier func(*bench)

@@ -33,7 +33,19 @@ func (t *Task) mayYetShow(v View) bool { return t.Stage == Sent && v.Now.Sub(t.s
 
 // mayBeUndone reports whether a task is a directive's, and an earlier command the other way may yet show. A load transfer goes on once it is done.
 func (o *Output) mayBeUndone(t *Task, v View) bool {
-	return t.Directive && slices.ContainsFunc(o.Tasks[:slices.Index(o.Tasks, t)], func(earlier *Task) bool { return earlier.To != t.To && earlier.mayYetShow(v) })
+	return t.Directive && slices.ContainsFunc(o.Tasks[:slices.Index(o.Tasks, t)], func(earlier *Task) bool {
+		return earlier.To != t.To && (earlier.mayYetShow(v) || earlier.othersMayYetShow(t, v))
+	})
+}
+
+// othersMayYetShow is mayYetShow for another process: the closer until a later task came, or the one from which this has taken over.
+func (t *Task) othersMayYetShow(later *Task, v View) bool {
+	until := later.Seen
+	if !v.Standby {
+		until = v.Since
+	}
+	unseen := t.Stage != Done && !t.elsewhere() && !t.Refused && (v.Standby || old(t, v))
+	return unseen && v.Now.Sub(until) < BlindFor && v.Latest.Sub(t.Expires) < BlindFor
 }
 
 // ClosedForGood reports whether a breaker reads closed, and no directive that it has had can still trip it.

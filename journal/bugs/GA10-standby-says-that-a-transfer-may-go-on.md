@@ -1,0 +1,11 @@
+# GA10: `open` and `close` exited with 0 on a standby's word, while an opposite command was on its way
+
+State: fixed
+
+Found by a model-run test on real hosts, in four of four tries, over DNP3 and Modbus. A second gateway ran as the same agent, and the breaker took 7 s.
+
+- **How it showed.** As [GA1](GA1-transfer-goes-on-before-a-slow-breaker-moves.md): `qmesh close` exited with 0, and the breaker opened 4 to 5 s later. A load transfer would have dropped the load.
+- **Cause.** A gateway waited only for its own commands, and a standby had sent none. Nor had one that had just restarted or taken over.
+- **Fix.** Each also waits for an earlier order that it has not seen take, until 10 s after the other process could last have sent that.
+- **Left.** A breaker that takes over 10 s.
+- **Test.** `TestSwitchingByNameIsNotDoneWhileACommandOfAnotherProcessMayYetShow`.
