@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,19 +11,26 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-// onDispatchersHost has the dispatcher a, and b as the gateway of the only feeder. The story runs commands on a.
+// startDispatchersMesh has the dispatcher a, and b as the gateway of the only feeder.
+func startDispatchersMesh(t *testing.T) *hosttest.Mesh {
+	body := sim.Layout("a-b b-c c-a")
+	body.Grants = []manifest.Grant{{LimitKW: 5000, AloneKW: 5000, Rotation: time.Hour}}
+	body.Feeders = []manifest.Feeder{{Name: "mill", Substation: "b", Device: "rtu", Gateways: []manifest.AgentID{1}, UsualKW: 5000, Ordered: true}}
+	mesh := hosttest.Start(t, body)
+	mesh.AwaitReady("a", "b", "c")
+	return mesh
+}
+
+// onDispatchersHost has all of those hosts vote for everything. The story runs commands on a.
 func onDispatchersHost(t *testing.T, story func(t *testing.T, mesh *hosttest.Mesh, want func(command, says string, status error))) {
 	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
-		body := sim.Layout("a-b b-c c-a")
-		body.Grants = []manifest.Grant{{LimitKW: 5000, AloneKW: 5000, Rotation: time.Hour}}
-		body.Feeders = []manifest.Feeder{{Name: "mill", Substation: "b", Device: "rtu", Gateways: []manifest.AgentID{1}, UsualKW: 5000, Ordered: true}}
-		mesh := hosttest.Start(t, body)
-		mesh.AwaitReady("a", "b", "c")
+		mesh := startDispatchersMesh(t)
 		hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
 		story(t, mesh, func(command, says string, status error) {
 			t.Helper()
@@ -93,5 +101,29 @@ func TestFeedersNamesAStuckFeederAfterTheRestoreUntilItIsAcknowledged(t *testing
 		want("feeders", "failed to open", needsAttention)
 		want("acknowledge main mill", "", nil)
 		want("feeders", "off 0 MW\n", nil)
+	})
+}
+
+func TestOrderThatTheVotersHoldSaysThatItsSparingMayStand(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := startDispatchersMesh(t)
+		for _, voter := range []*client.Agent{mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c")} {
+			go func() {
+				for motion, err := range voter.Motions(t.Context()) {
+					if choice := map[bool]string{true: step.Switch, false: step.Hold}[step.IsDirective(motion.GetBody())]; err == nil {
+						_, _ = voter.Vote(t.Context(), motion, choice) // The tally shows what became of it.
+					}
+				}
+			}()
+		}
+		var said strings.Builder
+		root := newRootCommand()
+		root.SetArgs(append(strings.Fields("shed main 5 --except mill --yes --as a --dir"), string(mesh.Folder("a"))))
+		root.SetOut(&said)
+		root.SetErr(&said)
+		if err := root.ExecuteContext(t.Context()); !strings.Contains(fmt.Sprint(err), "voted to hold") || !strings.Contains(said.String(), "may have been saved already") {
+			t.Errorf("it returns %v, and says:\n%s", err, &said)
+		}
 	})
 }

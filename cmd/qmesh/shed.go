@@ -95,7 +95,7 @@ func orderFlags(command *cobra.Command) *ordering {
 
 func (o *ordering) withStages() *ordering {
 	flags := o.command.Flags()
-	flags.StringArrayVar(&o.request.Except, "except", nil, "spare this `feeder`, in later orders too; give it once for each")
+	flags.StringArrayVar(&o.request.Except, "except", nil, "keep this `feeder` on, in later orders too; give it once for each")
 	flags.StringArrayVar(&o.request.Include, "include", nil, "spare this `feeder` no more")
 	flags.Float64Var(&o.request.StageMw, "stage", 0, "how many MW come back at a time (default 10)")
 	flags.DurationVar(&o.stage, "stage-every", 0, "the pause between two stages (default 30s)")
@@ -126,20 +126,20 @@ func (o *ordering) give(authority string, mw *float64) error {
 		answer, err := desk.Order(ctx, connect.NewRequest(&o.request))
 		switch {
 		case err != nil && o.request.Give != nil:
+			o.tellOfSparing()
 			return errors.Join(inPlainWords(err), errors.New("`qmesh feeders` shows which order stands"))
 		case err != nil:
 			return inPlainWords(err)
 		case answer.Msg.GetSlot() != 0 && len(answer.Msg.GetApprovers()) > 0:
 			o.tell("Asked, and NOT YET ORDERED. One of %q has five minutes to run `qmesh approve %s`.\n", answer.Msg.GetApprovers(), authority)
+			o.tellOfSparing()
 			return needsAttention
 		case answer.Msg.GetSlot() != 0:
 			o.tell("Ordered, in %s/%d. The order goes on if you interrupt this.\n", authority, answer.Msg.GetSlot())
 			return o.awaitResult(desk, answer.Msg)
 		case o.request.Give != nil:
 			o.tell("The plan has changed meanwhile, and nothing was ordered.\n")
-			if len(o.request.GetExcept())+len(o.request.GetInclude()) > 0 {
-				o.tell("What it spares may have been saved already.\n")
-			}
+			o.tellOfSparing()
 		}
 		if err := o.show(answer.Msg, 0, func(p *page) { o.writePlan(p, answer.Msg) }); err != nil || o.planOnly {
 			return err
@@ -149,6 +149,13 @@ func (o *ordering) give(authority string, mw *float64) error {
 			return needsAttention
 		}
 		o.request.Give = &qmeshv1.OrderRequest_Confirm{Confirm: answer.Msg.GetDigest()}
+	}
+}
+
+// tellOfSparing is for an order that was confirmed and not given. What it spares or includes is saved a round ahead of it.
+func (o *ordering) tellOfSparing() {
+	if len(o.request.GetExcept())+len(o.request.GetInclude()) > 0 {
+		o.tell("Its --except and --include may have been saved already, and then hold for the order that stands.\n")
 	}
 }
 

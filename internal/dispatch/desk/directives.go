@@ -42,7 +42,10 @@ func (d *Desk) noteBoards(from string, r *report.Report, now time.Time) {
 	}
 	boards := maps.Clone(r.Boards)
 	if b, obeys := boards[d.Table.Authority]; obeys {
-		b.Closed = d.believed(from, b.Closed)
+		standby := slices.ContainsFunc(r.Breakers, func(its report.Breaker) bool { return its.Standby })
+		if b.Closed = d.believed(from, b.Closed); standby && len(b.Closed) == 0 { // It gives no word, and may run as the same agent as the closer.
+			b.Closed = d.told[from].boards[d.Table.Authority].Closed
+		}
 		boards[d.Table.Authority] = b
 	}
 	d.told[from] = told{now, boards}

@@ -24,6 +24,9 @@ func (d *Desk) switchByName(dispatcher string, verb step.Verb, name string, now 
 	if err != nil {
 		return nil, err
 	}
+	if f := d.Table.Feeder(at); verb == step.Close && !f.Ordered && f.Point("close") == "" {
+		return nil, fmt.Errorf("the feeder table has no command that closes %q", f.Name)
+	}
 	given := d.Table.Draft(step.Directive{Do: verb, Feeders: []int{at}}, dispatcher, now)
 	if verb == step.Open {
 		given.Words = d.closedWords(now, false)

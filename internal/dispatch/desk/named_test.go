@@ -129,3 +129,30 @@ func TestSwitchingByNameIsDoneBehindALaterOrderOnlyIfThatUndoesNothing(t *testin
 		w.wantByName(closeIt, 0, done, map[bool]string{false: "another order has come"}[done])
 	}
 }
+
+func TestPlanDoesNotPromiseToRestoreAFeederThatIsOpenByName(t *testing.T) {
+	w := newWorld(t, 100, tens(3)...)
+	w.order(0, 20, 0)
+	w.run(10 * time.Second)
+	w.wantByName(openIt, 0, true, "")
+	if plan := w.order(0, 0, 0); len(plan.GetRestore()) != 1 || !strings.Contains(fmt.Sprint(plan.GetWarnings()), "until `qmesh close`: f0") {
+		t.Errorf("the plan is %v", plan)
+	}
+}
+
+func TestStandbyOfTheSameAgentDoesNotHideItsClosersWord(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.wantByName(openIt, 0, true, "")
+	w.gateways[0].lie = func(r *report.Report) {
+		for _, d := range w.desks {
+			d.Reported("g0", r, w.now)
+		}
+		board := r.Boards["north"]
+		board.Closed, r.Breakers[0].Standby = nil, true
+		r.Boards = map[string]report.Board{"north": board}
+	}
+	w.wantByName(closeIt, 0, true, "")
+	if w.run(10 * time.Second); w.desks[1].Board.OpenedBy(0).Slot > 0 {
+		t.Error("it still counts as open by name")
+	}
+}

@@ -124,16 +124,21 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 	}
 	keep := where(p.feeders, func(f *feeder) bool { return willBeOff(f) && !slices.Contains(restore, f) })
 	restore = append(where(p.feeders, func(f *feeder) bool { return f.mayClose || f.spared && !f.counts && f.state == off && p.mayRelease(f) }), restore...)
+	held := where(restore, func(f *feeder) bool { return f.opened })
+	restore = where(restore, func(f *feeder) bool { return !f.opened })
 	waiting := slices.DeleteFunc(line, func(f *feeder) bool { return slices.Contains(open, f) })
 	var asker string
 	if p.order.Approver != "" {
 		asker = p.order.Asker
 		p.narrow(open, keep, waiting)
 	}
-	first := p.step(m)
+	first, warnings := p.step(m), p.warnings(open, keep, waiting)
+	if len(held) > 0 {
+		warnings = append(warnings, "these are open by name, and stay off until `qmesh close`: "+names(held))
+	}
 	return first, &qmeshv1.OrderResponse{
 		Open: p.views(open), Keep: p.views(keep), Restore: p.views(restore), Waiting: p.views(waiting),
-		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: p.digest(*first, slices.Concat(open, keep)),
+		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: warnings, Digest: p.digest(*first, slices.Concat(open, keep)),
 		OrderedMw: megawatts(int64(p.order.KW)), RotateS: p.order.RotateSeconds, Asker: asker, OrderId: p.order.Given,
 		Spared:  p.views(where(p.feeders, func(f *feeder) bool { return f.spared })),
 		StageMw: megawatts(int64(p.order.StageKW)), StageS: p.order.StageSeconds,
@@ -174,7 +179,7 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	warn(rotates && (usualKW(relief...) > room || slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) > room })),
 		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.rights.LimitKW))
 	due := where(keep, p.due)
-	warn(len(due) > 0, "these stay off only until the next in line can take their place, after any stages: %s", names(due))
+	warn(len(due) > 0 && !p.down(), "these stay off only until the next in line can take their place, after any stages: %s", names(due))
 	warn(len(blind) > 0, "no gateway has reported on %d of the feeders to open", len(blind))
 	doubted := where(open, func(f *feeder) bool { return f.load.KW >= credible*f.UsualKW })
 	warn(len(doubted) > 0, "less may go off, since these meters read twice the usual load or more: %s", names(doubted))

@@ -49,6 +49,8 @@ func (d *Desk) Sparing(dispatcher string, r *qmeshv1.OrderRequest, now time.Time
 				return nil, err
 			case verbs[at] == step.Include && verb == step.Spare:
 				return nil, fmt.Errorf("%q cannot be both spared and included", name)
+			case verb == step.Spare && r.Mw != nil && r.GetMw() == 0 && d.turn(at).isOff() && !d.Board.Spares(at):
+				return nil, fmt.Errorf("--except would not keep %q off: it spares a feeder from orders, so this one would close first. To keep it off, run `qmesh open` on it, and then restore", name)
 			case verbs[at] == "" && d.mustSay(at, verb == step.Spare, now):
 				given.Feeders = append(given.Feeders, at)
 			}
@@ -87,9 +89,11 @@ func (d *Desk) surveyAfter(directives []*step.Directive, now time.Time) []*feede
 	return feeders
 }
 
-// showSpared has the spared feeders that are on read so, whatever their last turn was.
+// showSpared has the spared feeders that are on read so, whatever their last turn was. So too an exempt one, which need not be wired.
 func (p *planner) showSpared() {
-	for _, f := range where(p.feeders, func(f *feeder) bool { return f.spared && (f.state == on || f.state == failedToOpen) }) {
-		f.state, f.why = spared, ""
+	for _, f := range p.feeders {
+		if f.spared && (f.state == on || f.state == failedToOpen || f.state == silent && !f.missed()) {
+			f.state, f.why = spared, ""
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -101,5 +102,36 @@ func TestOldOrderSwitchesNothingBetweenANewOnesSparingAndItsFirstStep(t *testing
 		}
 		w.run(time.Minute)
 		w.wantOff(map[bool]string{false: "f1 f2"}[follows])
+	}
+}
+
+func TestRestoreExceptAFeederThatIsOffIsRefusedSinceItWouldCloseThatOneFirst(t *testing.T) {
+	w := newWorld(t, 100, tens(3)...)
+	w.order(0, 20, 0)
+	w.run(10 * time.Second)
+	if _, _, err := w.desks[0].Plan("d0", &qmeshv1.OrderRequest{Mw: new(0.0), Except: []string{"f1"}}, w.now); !strings.Contains(fmt.Sprint(err), "run `qmesh open`") {
+		t.Errorf("it gets %v", err)
+	}
+	w.give(0, &qmeshv1.OrderRequest{Mw: new(0.0), Except: []string{"f2"}})
+}
+
+func TestExemptFeederThatIsNotWiredReadsAsSparedAndTakesNoClose(t *testing.T) {
+	w := newWorld(t, 100, 10, 0)
+	w.gateways[0].lie = func(r *report.Report) { r.Breakers = r.Breakers[:1] }
+	w.spare(0, &qmeshv1.OrderRequest{Except: []string{"f1"}})
+	w.run(2 * time.Minute)
+	if f := w.view(0).GetFeeders(); f[len(f)-1].GetState() != qmeshv1.FeederView_STATE_SPARED {
+		t.Errorf("it reads %v", f)
+	}
+	w.wantByName(closeIt, 1, false, "no command that closes")
+}
+
+func TestPlanInAStandDownPromisesNoRelief(t *testing.T) {
+	w := newWorld(t, 100, tens(3)...)
+	w.order(0, 10, 0)
+	w.run(2 * time.Minute)
+	w.direct(0, standDown)
+	if plan := w.order(0, 10, time.Minute); strings.Contains(fmt.Sprint(plan.GetWarnings()), "only until") {
+		t.Errorf("it warns of %q", plan.GetWarnings())
 	}
 }
