@@ -2,9 +2,35 @@
 
 State: open
 
-Known issue (Reading history): After minutes of overload, failed rounds can be closed so late that a follower is told of a gap. Read those slots with `qmesh decisions`.
+Known issue (Reading history): A follower can get `data_loss` for failed rounds that it was given after 64 later ones. It has missed no tally.
 
 Found by `.ci/check-wide-1` with seed 1, beside the other steps, at a load of 290 on 32 cores. Of 945 rounds that were opened, 355 failed, and some stayed overdue for two minutes.
 Eight of 38,885 cases of `followed-once` broke. Those that it printed are gaps over three slots of the intruder's authority. 32 more were excused, which is over the share that it allows.
+Its record is gone, so what follows is from the code and the simulator. Only the excuse for a late failure has so small a share.
 
-It is not traced. The build before opened 2,227 rounds there, of which 112 failed, but on another machine. Closers have since been [made to give way to slow rounds](../closing-share.md), which is the first suspect.
+**Cause.** It is [RA2](RA2-follower-misses-late-failures.md)'s error, raised for slots that never read `empty`. A cursor lists its last 64 failures, and has one date for all earlier ones.
+A slot that closes after 64 later failures is given to the follower, but cannot be listed. The date should then move on. It stands still while the host doubts any other slot below the list, as it does when several close within seconds.
+The voters then date those failures after the cursor's date, and the host names them. The cursor cannot show that they were given, since it keeps only one span around all the slots that it has passed as empty.
+
+In the simulator that happens on a host that is no voter with two such slots. On voters that had run all along it took 16 slots, and links of 150 or 300 ms. This code is that of version 6.
+
+**No tally is hidden.** These are all the ways to a gap (`follow/gap.go`):
+
+| Way | Can it pass an overdue slot? |
+| --- | --- |
+| A late failure, as here | No. The cursor that goes on differs only in that date. The named span may reach over tallies, and they stay owed |
+| Pruned slots | No. It leaves out those that a mark has left open |
+| A cursor with 1,024 unsettled gaps | Yes, once no other gap can go, and a tally may follow there. The error names the slot, as [the reference](../../spec/api.md#gaps) says. A wide run has too few slots for that |
+
+Fourteen random histories had partitions, paused voters and cut-off openers, with 2,183 tallies, of which 49 came over 10 s late, and 2,937 failures. Each had four streams, and a cursor that roamed among the voters.
+Every follower got every outcome once. In four histories the stream on the host that is no voter got this error, over 374 failures and 98 tallies that it also got.
+
+**Why it is left.** To move the date on at once brings back a failure that is missed in silence (RA2). To hold failures back while a doubt stands would delay proposers, and not help a cursor that moves to a host which learned later.
+A cursor would have to list more, and version 6 refuses one that does, so a way back would strand its follower.
+
+**The outside check** asks more than the reference promises. It excuses this error on no voter that has run all along, though such a voter must give it for a slot that did read `empty`.
+It also counts one slot once for each follower. So a starved wide run can break `followed-once` even without this bug.
+
+**Tests.** `TestFollowerThatIsGivenEachLongOverdueFailureGetsNoError` is expected to fail. `TestGapForLongOverdueFailuresHidesNoOutcome` passes.
+
+**Wrong guess.** We suspected [the closers' smaller share](../closing-share.md). It can only make such slots more common.

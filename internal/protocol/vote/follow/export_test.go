@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
@@ -15,6 +16,17 @@ func WithFailures(text string, from uint64, count int, now time.Time) string {
 	for i := range uint64(count) {
 		c.places[0].failures.give(from+i, now.Unix())
 	}
+	return c.String()
+}
+
+// StillOwed returns a cursor that has yet to be given the outcome of a slot which it is past.
+func StillOwed(text string, slot uint64) string {
+	c, _ := parseCursor(text)
+	p := &c.places[0]
+	at := p.find(slot)
+	parts := []span{p.done[at], {Span: interval.Span{From: slot + 1, Below: p.done[at].Below}}}
+	parts[0].Below = slot
+	p.done = slices.Replace(p.done, at, at+1, slices.DeleteFunc(parts, func(s span) bool { return s.Empty() })...)
 	return c.String()
 }
 
