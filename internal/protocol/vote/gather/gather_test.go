@@ -36,7 +36,7 @@ func TestNoWinnableRoundIsMissedWhateverRelaysDo(t *testing.T) {
 					p.run()
 					// The attack begins in mid-round, and takes in the busiest relays and an authority's neighbours.
 					p.After(time.Duration(seed)*15*time.Millisecond, func() {
-						p.corrupt(slices.Concat(p.random(mesh.attackers), p.central(seed-1), p.siege(0)), attack.conduct(p))
+						p.corrupt(slices.Concat(p.random(mesh.attackers), p.central(seed-1), p.siege()), attack.conduct(p))
 					})
 					for i := range 3 {
 						took := p.run()
@@ -78,7 +78,7 @@ func TestLearnedTreeEndsTheFloods(t *testing.T) {
 	tooltest.Slow(t)
 	p := newPoll(t, "grid118.csv", sized(1, 60, 1)...)
 	p.run()
-	p.corrupt(p.siege(0), attacks[1].conduct(p))
+	p.corrupt(p.siege(), attacks[1].conduct(p))
 	p.run()
 	first := p.stats()
 	p.run()

@@ -148,9 +148,9 @@ func (p *poll) central(n int) (hosts []core.HostID) {
 	return hosts
 }
 
-// siege returns all of an authority's neighbours but the one that leads to most voters.
-func (p *poll) siege(authority int) []core.HostID {
-	around := p.Chain.Latest().Neighbours(p.openers[authority])
+// siege returns all of the first opener's neighbours but the one that leads to most voters.
+func (p *poll) siege() []core.HostID {
+	around := p.Chain.Latest().Neighbours(p.openers[0])
 	reach := func(open core.HostID) int {
 		return len(p.Graph.Without(func(v int) bool { return v != int(open) && slices.Contains(around, core.HostID(v)) }).BFS(int(open)).Order)
 	}

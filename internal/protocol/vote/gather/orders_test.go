@@ -119,7 +119,7 @@ func TestOverloadedOpenersMissNoWinnableRound(t *testing.T) {
 					p.Hosts[opener].Overload = period / 20
 				}
 				p.run()
-				p.corrupt(slices.Concat(p.random(10), p.central(1), p.siege(0)), attack.conduct(p))
+				p.corrupt(slices.Concat(p.random(10), p.central(1), p.siege()), attack.conduct(p))
 				for i := range 8 {
 					if took := p.run(); slices.Contains(took, period) {
 						t.Errorf("seed %d, period %d: winnable rounds took %v", seed, i, took)
