@@ -2,6 +2,7 @@
 
 Each file records a design decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures are of the commits that it names.
 The [manual](../README.md#manual) says what the product does today. Where a design has been replaced, its file's first line says by what.
+The commits between d3151040 and version 7 were squashed. Their ids only tell builds apart, and a patch for one may need fitting.
 
 [Bugs](bugs/README.md) has a file for each bug: who found it, its cause, its fix and its test.
 
