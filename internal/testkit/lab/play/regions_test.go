@@ -30,7 +30,7 @@ func TestDroppersInOneRegionCostNoRoundAndLittleFarAway(t *testing.T) {
 
 // These hubs are about 0.75 busy when calm, as those of large-utility are. Without the droppers no round is late.
 func TestDroppersBesideBusyHubsCostNoRoundInOtherRegions(t *testing.T) {
-	tooltest.Slow(t)
+	tooltest.Heavy(t)
 	t.Parallel()
 	tooltest.ExpectFailure(t, "RG1", "were missed in regions without a dropper")
 	const text = `
