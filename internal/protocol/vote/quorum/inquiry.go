@@ -75,6 +75,9 @@ type Inquiry struct {
 	// relaxed says that no step waits for more replies, and closing that the call is a closer's.
 	relaxed, closing bool
 
+	// ballots holds those that each host has sent, checked or not, so that a pair is found however late it is whole.
+	ballots map[core.HostID][]Reply
+
 	// hint came with the reply that is being received. unhinted holds the shares that had none, until a job decodes them.
 	hint     []byte
 	unhinted []keys.Share
@@ -82,7 +85,7 @@ type Inquiry struct {
 
 // NewInquiry returns an inquiry that has not asked yet.
 func (from Caller) NewInquiry(onReply func(int, Reply), afterReplies func()) *Inquiry {
-	return &Inquiry{Caller: from, onReply: onReply, afterReplies: afterReplies, unchecked: map[core.HostID]int{}}
+	return &Inquiry{Caller: from, onReply: onReply, afterReplies: afterReplies, unchecked: map[core.HostID]int{}, ballots: map[core.HostID][]Reply{}}
 }
 
 // Expecting returns the template of the statements about this slot whose bodies go on with a hash.
@@ -137,12 +140,43 @@ func (q *Inquiry) Relax() {
 	}
 }
 
-// Stop ends retries, and ignores replies from now on.
+// Stop ends retries, and passes on no reply from now on. Two ballots of one host still convict it.
 func (q *Inquiry) Stop() {
-	if q != nil && !q.Stopped {
-		q.Stopped = true
-		q.Relax()
+	if q == nil || q.Stopped {
+		return
 	}
+	q.Stopped = true
+	q.Relax()
+	for _, member := range q.Members {
+		if q.unchecked[member.Host] > 0 {
+			q.compareBallots(member.Host)
+		}
+	}
+}
+
+// compareBallots reports a host whose ballots conflict. It checks no signature unless they seem to.
+func (q *Inquiry) compareBallots(host core.HostID) {
+	ballots, chain, a := q.ballots[host], q.env.Chain, q.Agreement
+	if _, seems := conflictIn(ballots); !seems || q.env.Standing.Quarantined(host) {
+		return
+	}
+	var genuine []Reply
+	q.env.Work(core.Background, func() { genuine = checkReplies(chain, a, ballots) }, func() {
+		if proof, found := conflictIn(genuine); found {
+			q.env.Standing.Report(proof)
+		}
+	})
+}
+
+func conflictIn(ballots []Reply) (proof core.Proof, found bool) {
+	for i, second := range ballots {
+		for _, first := range ballots[:i] {
+			if proof, found = tally.Conflict(first.Statement(), second.Statement()); found {
+				return proof, true
+			}
+		}
+	}
+	return proof, false
 }
 
 // receive takes a reply, or queues it for its check. Gather has shown who sent it, and bounds how many each voter sends.
@@ -150,7 +184,7 @@ func (q *Inquiry) receive(from core.HostID, data []byte) {
 	q.Heard.Add(int(from))
 	hint := q.hint
 	q.hint = nil
-	if q.Stopped {
+	if q.Stopped && q.Expect.Purpose != tally.PurposeBallot {
 		return
 	}
 	reply, err := DecodeReply(data)
@@ -160,6 +194,13 @@ func (q *Inquiry) receive(from core.HostID, data []byte) {
 	statement := reply.Statement()
 	member, isMember := q.Member(from)
 	if !isMember || statement.Host != from || tally.ReadSlot(wire.NewReader(statement.Body)) != q.Slot {
+		return
+	}
+	if reply.Ballot != nil {
+		q.ballots[from] = append(q.ballots[from], reply)
+	}
+	if q.Stopped {
+		q.compareBallots(from)
 		return
 	}
 	if shares := reply.Shares(); !q.Manifest.Suite.TakeHint(hint, shares...) {
