@@ -9,3 +9,6 @@ Found by a model-run test on real hosts, in four of four tries, over DNP3 and Mo
 - **Fix.** Each also waits for an earlier order that it has not seen take, until 10 s after the other process could last have sent that.
 - **Left.** A breaker that takes over 10 s.
 - **Test.** `TestSwitchingByNameIsNotDoneWhileACommandOfAnotherProcessMayYetShow`.
+
+A soak then found one more way, with no standby. A later `qmesh open` had sent its trip, a step followed that, and the command looked only at the newest order. It exited with 0, and the breaker opened a second later.
+It now looks at each later directive too. `TestSwitchingByNameIsNotDoneWhileALaterOneBehindAStepMayUndoIt`.

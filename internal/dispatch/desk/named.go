@@ -24,7 +24,7 @@ func (d *Desk) switchByName(dispatcher string, verb step.Verb, name string, now 
 	if err != nil {
 		return nil, err
 	}
-	if f := d.Table.Feeder(at); verb == step.Close && !f.Ordered && f.Point("close") == "" {
+	if f := d.Table.Feeder(at); verb == step.Close && !f.Ordered && f.Point("close") == "" && d.Board.OpenedBy(at).Slot == 0 {
 		return nil, fmt.Errorf("the feeder table has no command that closes %q", f.Name)
 	}
 	given := d.Table.Draft(step.Directive{Do: verb, Feeders: []int{at}}, dispatcher, now)
@@ -72,7 +72,10 @@ func (d *Desk) switched(given *step.Directive, r *qmeshv1.DirectResponse, now ti
 	}
 	b := h.breakers[at]
 	part := b.PartIn(d.Table.Authority, given.Slot)
-	opposed := b.Order != nil && b.Order.Wants != wants && (b.Order.Stage == report.Due || b.Order.Stage == report.Sent)
+	mayUndo := func(o report.Order) bool { return o.Wants != wants && (o.Stage == report.Due || o.Stage == report.Sent) }
+	opposed := b.Order != nil && mayUndo(*b.Order) || slices.ContainsFunc(b.ByHand, func(o report.Order) bool {
+		return o.Authority == part.Authority && o.Slot > part.Slot && mayUndo(o)
+	})
 	switch r.Confirmed, r.Done = 1, part.Stage == report.Done && b.Position == wants && !opposed && !h.watchOnly && !d.silent(h, now); {
 	case h.watchOnly:
 		r.Notes = []string{"its gateway only watches, so nothing is switched"}

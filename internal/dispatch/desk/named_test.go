@@ -156,3 +156,16 @@ func TestStandbyOfTheSameAgentDoesNotHideItsClosersWord(t *testing.T) {
 		t.Error("it still counts as open by name")
 	}
 }
+
+func TestSwitchingByNameIsNotDoneWhileALaterOneBehindAStepMayUndoIt(t *testing.T) {
+	for slots, done := range map[int]bool{1: false, -1: true} {
+		w := newWorld(t, 100, tens(2)...)
+		w.gateways[0].lie = func(r *report.Report) {
+			if b := &r.Breakers[0]; b.Order != nil {
+				other := report.Order{Authority: "north", Slot: b.Order.Slot + uint64(slots), Wants: report.Open, Stage: report.Sent}
+				b.Order, b.ByHand = &report.Order{Wants: report.Closed, Stage: report.Barred}, []report.Order{*b.Order, other}
+			}
+		}
+		w.wantByName(closeIt, 0, done, "")
+	}
+}
