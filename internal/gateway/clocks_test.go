@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
@@ -90,4 +91,54 @@ func TestShedComesThoughTheVotersFindBothClocksAheadOnlyAfterIt(t *testing.T) {
 			b.want(5*second, want[0], want[1])
 		})
 	}
+}
+
+func TestStepFromClocksThatRanAheadHoldsNoOrderAfterARestart(t *testing.T) {
+	for name, restart := range map[string]func(*bench){"with its state": func(b *bench) { b.restart(second) }, "with none": (*bench).replace} {
+		t.Run(name, func(t *testing.T) {
+			onTable(t, tabled, func(b *bench) {
+				far := b.stepOf(1, []int{theirs}, nil)
+				far.Slot, far.Opened, far.Deadline, far.Expires = 3600, far.Opened.Add(time.Hour), far.Deadline.Add(time.Hour), far.Expires.Add(time.Hour)
+				b.give(far)
+				time.Sleep(10 * second)
+				knowing := b.stepOf(2, nil, []int{theirs})
+				knowing.Body = (&step.Step{Order: step.Order{Given: 2, KW: 4000}, After: far.Slot, Keep: []int{theirs}}).Body()
+				b.give(knowing)
+				restart(b)
+				time.Sleep(10 * second)
+				b.g.enter(b.saved)
+				next := b.stepOf(3, []int{ours}, []int{theirs})
+				if vote := b.voteOn(next); vote != step.Switch {
+					t.Fatalf("it votes %q:\n%s", vote, b.logged())
+				}
+				b.give(next)
+				b.want(5*second, "trip=1", "")
+			})
+		})
+	}
+}
+
+func TestBreakerThatWasOpenedByNameUnderClocksThatRanAheadCanBeClosed(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		far := b.directiveOf(step.Directive{Do: step.Open, Feeders: []int{ours}})
+		far.Slot, far.Previous, far.Opened, far.Deadline, far.Expires = 3600, 3599, far.Opened.Add(time.Hour), far.Deadline.Add(time.Hour), far.Expires.Add(time.Hour)
+		b.set("position", 1)
+		b.give(far)
+		time.Sleep(10 * second)
+		b.give(b.directiveOf(step.Directive{Do: step.Close, After: far.Slot, Feeders: []int{ours}}))
+		b.want(5*second, "shut=1", "")
+	})
+}
+
+func TestShedAndRestoreUnderClocksThatRanAheadOutrankNoTrueShed(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		for i, c := range [][2]string{{"shed", "30"}, {"restore", "restore"}} {
+			far := b.outcome("", c[0], c[1])
+			far.Slot, far.Previous, far.Opened, far.Expires = uint64(3600+i), uint64(3600*i), far.Opened.Add(time.Hour), far.Expires.Add(time.Hour)
+			b.give(far)
+		}
+		time.Sleep(10 * second)
+		b.automatic("shed", "30")
+		b.want(5*second, "trip=1", "")
+	})
 }

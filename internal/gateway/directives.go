@@ -112,6 +112,7 @@ func (g *Gateway) enterDirective(o *verify.Outcome) bool {
 	}
 	before, now := f.Clone(), g.clocks()
 	f.Add(d, now.Latest)
+	f.noteKnown(d.Slot, d.After)
 	if f.ledger.AddDirective(d); d.Switches() && !g.mesh.onlyVotesIn(o.Authority) {
 		g.newNamed = append(g.newNamed, savedDirective{d, o})
 	}

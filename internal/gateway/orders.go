@@ -221,9 +221,11 @@ func (g *Gateway) voidFarOrders(o *order) {
 	if !now.InForce(&o.Order) || !o.Opened.After(g.clock.Began()) {
 		return
 	}
+	proved := false // What is dated later than one such order of its authority is no truer.
 	for _, far := range g.state.Orders {
-		unknownToIt := o.Authority != far.Authority || o.Slot > far.Previous
-		if !far.Void && far.Opened.Sub(now.Latest) > tally.ClockAllowance && unknownToIt && o.Seen.Sub(far.Seen) > justNow {
+		ahead := far.Opened.Sub(now.Latest) > tally.ClockAllowance && o.Seen.Sub(far.Seen) > justNow
+		proved = proved || (ahead && o.Authority == far.Authority && o.Slot > far.Previous)
+		if !far.Void && ahead && (proved || o.Authority != far.Authority) {
 			if far.Void = true; far.Step && g.hasTable(far.Authority) {
 				g.feeders[far.Authority].ledger.DropFrom(far.Slot)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -56,14 +57,35 @@ func (g *Gateway) enterSteps() {
 	for _, s := range g.newSteps {
 		f := g.feeders[s.outcome.Authority]
 		f.ledger.Add(f.table, s.Motion)
+		f.noteKnown(s.Slot, s.After)
 	}
 	for _, s := range g.newSteps {
 		g.enterStep(s)
 	}
 	g.newSteps = nil
 	g.enterNamed()
+	g.voidOutlived()
 	for _, o := range g.outputs {
 		g.release(o)
+	}
+}
+
+// noteKnown takes the slot of a step or directive, and the newest that its proposer knew.
+func (f *feeders) noteKnown(slot, after uint64) {
+	if after > slot {
+		f.outlived = max(f.outlived, after)
+	}
+}
+
+// voidOutlived is voidFarOrders by a dispatcher's word, which also serves after a restart. Such steps then come again, and a voter would hold all others until their date.
+func (g *Gateway) voidOutlived() {
+	now := g.clocks()
+	for _, far := range g.state.Orders {
+		if f := g.feeders[far.Authority]; f != nil && far.Opened.Sub(now.Latest) > tally.ClockAllowance && (far.Void || far.Slot <= f.outlived) {
+			if far.Void = true; far.Step {
+				f.ledger.DropFrom(far.Slot)
+			}
+		}
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	farAhead = time.Minute
 	// keptResumes bounds those of each dispatcher that may yet find a second.
 	keptResumes = 4
+	// keptSlots bounds the directives that a board knows by their slots.
+	keptSlots = 32
 	// MostMarked bounds each list of feeders that stands, so that a recap fits in a motion.
 	MostMarked = 150
 )
@@ -140,16 +142,22 @@ type Board struct {
 	// Resumed is the date of the last resume, and Recapped that of the last recap. Nothing from before that one need be read.
 	Resumed  time.Time `json:"resumed,omitzero"`
 	Recapped time.Time `json:"recapped,omitzero"`
+	// Latest holds the slots of the last directives, and Outlived those that were saved while all clocks ran ahead. A restart gives them again.
+	Latest   []uint64 `json:"latest,omitempty"`
+	Outlived []uint64 `json:"outlived,omitempty"`
 }
 
 // Add takes a saved directive that Switch has won and a table allows, expired or not, any number of times.
 func (b *Board) Add(d *Directive, now time.Time) {
 	switch ahead := d.Opened.Sub(now); {
+	case slices.Contains(b.Outlived, d.Slot):
+		return
 	case ahead > farAhead && d.Do != StandDown && d.Do != Spare && d.Do != Open: // It would end what has yet to be given.
 		return
 	case ahead.Abs() <= farAhead && b.Ahead(d.Opened) > 0 && d.After >= b.Newest.Slot: // Under a slow clock an old one seems to come in its time.
 		b.rewind(d)
 	}
+	b.Latest = highest(b.Latest, d.Slot)
 	for _, w := range d.Words {
 		b.Opened.raise(w.Feeders[0], Mark{}, Mark{w.Slot, d.Opened})
 	}
@@ -173,6 +181,12 @@ func (b *Board) Add(d *Directive, now time.Time) {
 		b.Adopt(d.Standing, d.Opened)
 		b.Recapped = later(b.Recapped, d.Opened)
 	}
+}
+
+// highest returns a new list, so that clones may share the old one.
+func highest(slots []uint64, more ...uint64) []uint64 {
+	slots = slices.Compact(slices.Sorted(slices.Values(slices.Concat(slots, more))))
+	return slots[max(0, len(slots)-keptSlots):]
 }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
@@ -239,7 +253,8 @@ func (b *Board) rewind(d *Directive) {
 	b.Down.rewind(d)
 	b.Spared.rewind(d)
 	b.Opened.rewind(d)
-	b.Newest, b.Resumes = Mark{}, nil
+	far, _ := slices.BinarySearch(b.Latest, d.Slot+1)
+	b.Newest, b.Resumes, b.Latest, b.Outlived = Mark{}, nil, b.Latest[:far], highest(b.Outlived, b.Latest[far:]...)
 	if b.Agreed.At.After(d.Opened) {
 		b.Agreed = Mark{}
 	}
@@ -250,7 +265,7 @@ func (b *Board) rewind(d *Directive) {
 	}
 }
 
-// Clone returns a copy that shares nothing.
+// Clone returns a copy that shares nothing which changes.
 func (b *Board) Clone() *Board {
 	c := *b
 	c.Down, c.Spared, c.Opened, c.Resumes = maps.Clone(b.Down), maps.Clone(b.Spared), maps.Clone(b.Opened), slices.Clone(b.Resumes)

@@ -68,6 +68,23 @@ func TestDirectivesUnderClocksThatRanAheadOutrankNoTrueOne(t *testing.T) {
 	}
 }
 
+func TestDirectivesUnderClocksThatRanAheadStayOutrankedWhenTheyAreReadAgain(t *testing.T) {
+	var b step.Board
+	far := []*step.Directive{down(9000, "ann"), up(9001, "ann", 9000), down(9002, "bob")}
+	for _, d := range append(far, up(10, "bob", 9002), down(200, "ann")) {
+		d.After = b.Ahead(d.Opened)
+		b.Add(d, d.Opened)
+	}
+	for _, now := range []time.Time{dawn.Add(400 * time.Second), far[2].Opened} {
+		for _, d := range far {
+			b.Add(d, now)
+		}
+		if givers := b.Standing().Givers(); len(givers) != 1 || givers[0] != "ann" {
+			t.Errorf("at %v the board is %+v", now, b)
+		}
+	}
+}
+
 func TestOldResumeThatIsReadAgainUnderASlowClockEndsNoLaterStandDown(t *testing.T) {
 	var b step.Board
 	for _, d := range []*step.Directive{down(1, "ann"), up(2, "ann", 1), down(9000, "ann"), up(2, "ann", 1)} {
