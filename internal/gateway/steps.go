@@ -79,9 +79,8 @@ func (f *feeders) noteKnown(slot, after uint64) {
 
 // voidOutlived is voidFarOrders by a dispatcher's word, which also serves after a restart. Such steps then come again, and a voter would hold all others until their date.
 func (g *Gateway) voidOutlived() {
-	now := g.clocks()
 	for _, far := range g.state.Orders {
-		if f := g.feeders[far.Authority]; f != nil && far.Opened.Sub(now.Latest) > tally.ClockAllowance && (far.Void || far.Slot <= f.outlived) {
+		if f := g.feeders[far.Authority]; f != nil && (far.Void || far.Slot <= f.outlived) && far.Opened.Sub(g.clock.Latest()) > tally.ClockAllowance {
 			if far.Void = true; far.Step {
 				f.ledger.DropFrom(far.Slot)
 			}

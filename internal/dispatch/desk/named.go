@@ -72,7 +72,9 @@ func (d *Desk) switched(given *step.Directive, r *qmeshv1.DirectResponse, now ti
 	}
 	b := h.breakers[at]
 	part := b.PartIn(d.Table.Authority, given.Slot)
-	mayUndo := func(o report.Order) bool { return o.Wants != wants && (o.Stage == report.Due || o.Stage == report.Sent) }
+	mayUndo := func(o report.Order) bool {
+		return o.Wants != wants && (o.Stage == report.Due || o.Stage == report.Sent)
+	}
 	opposed := b.Order != nil && mayUndo(*b.Order) || slices.ContainsFunc(b.ByHand, func(o report.Order) bool {
 		return o.Authority == part.Authority && o.Slot > part.Slot && mayUndo(o)
 	})
