@@ -114,3 +114,17 @@ func TestRelayIsNotNamedForAHostBehindItThatHasTimeOnlyForVotes(t *testing.T) {
 	w.loses(90)
 	w.wantSuspects(1, "")
 }
+
+func TestOverloadedRelayFailsNoTestForAHostWhoseAnswersAllWaitForIt(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	w.Host("x").Node.Env.LoadUntil[core.Short] = time.Hour
+	env := w.Host("y").Node.Env
+	receive := env.Ports[core.PortWatch]
+	env.Ports[core.PortWatch] = func(p core.Packet) { env.After(15*time.Second, func() { receive(p) }) }
+	w.loses(120)
+	w.wantSuspects(1, "x once")
+	if saw := w.look(1).Suspects[0].Reports[0]; saw.Counts[suspect.ExcusedLosses] == 0 || saw.Counts[suspect.LostProbes] > 0 {
+		t.Errorf("the list says of it: %s", saw.Words())
+	}
+}
