@@ -78,6 +78,19 @@ func TestListSaysWhoIsNamedOnlyByAHostThatAccusesMany(t *testing.T) {
 	})
 }
 
+func TestHostThatIsShortOfTimeDoesNotSayThatNobodyIsSuspect(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b b-c c-d d-a"))
+		time.Sleep(20 * time.Second)
+		mesh.Do("a", func(n *node.Node) { n.Env.LoadUntil[core.Short] = n.Env.Now() + time.Minute })
+		wantAnswer(t, true, "^THIS LIST MAY LACK SUSPECTS: this host is short of processor time", "suspects --dir %s", mesh.Folder("a"))
+		wantAnswer(t, true, "would cut nobody off", "suspects b --dir %s", mesh.Folder("a"))
+		time.Sleep(time.Minute)
+		wantAnswer(t, false, "^No host has reported a suspect", "suspects --dir %s", mesh.Folder("a"))
+	})
+}
+
 func TestAHostStaysAvoidedUntilADraftSaysOtherwise(t *testing.T) {
 	foundNetwork(t)
 	change := func(number int, flags string, want ...manifest.HostID) {

@@ -67,6 +67,9 @@ func (s operatorService) Suspects(ctx context.Context, r *connect.Request[qmeshv
 func (s survey) suspectList(names []string) (*qmeshv1.SuspectsResponse, error) {
 	env, m := s.node.Env, s.node.Env.Manifest()
 	answer := &qmeshv1.SuspectsResponse{Host: m.Hosts[env.Self].Name, Taken: timestamppb.New(env.Wall())}
+	if env.ShortOfCPU() {
+		answer.Doubt = "this host is short of processor time, and others may be too. Such hosts run no tests, and cannot tell a drop from a delay"
+	}
 	var hosts []core.HostID
 	for _, name := range names {
 		host, err := findHost(m, name)
