@@ -248,9 +248,10 @@ func (c *Channel) timeoutOf(w *way) time.Duration {
 	// A host that is short of time holds a packet on its way out, and the answer on its way in. No path is to blame for that.
 	limit := max(w.timeLimit(), minTimeout+min(2*c.set.env.MailHold(), c.patience()/2))
 	// Its ways mostly share a link, so a queue that one has just shown may hold this one's packets too.
+	// A relay can feign that queue, so it is believed only up to idleWay.
 	for _, other := range c.out.ways {
 		if other != w && other.heardAt > c.set.env.Now()-idleWay {
-			limit = max(limit, 3*min(other.smooth, c.patience())/2)
+			limit = max(limit, 3*min(other.smooth, c.patience(), idleWay)/2)
 		}
 	}
 	return min(w.heardAt+limit, oldest.sentAt+max(3*c.patience()/2, 5*w.smooth/4)) + oldest.patience

@@ -1,0 +1,3 @@
+# Thin and lossy links, checked once more
+
+## Messages
