@@ -20,7 +20,7 @@ They are forms of old actions, since a new action would have changed every drawn
 | The same with 4 authorities, seed 2 | 49, within 111 ms | 0 | 0 of 8 |
 
 With seed 2, the last forger had no honest neighbour, and forged nothing. With seed 1 the checker excused one, whose act no honest host could prove, and five or more reported no act. We did not look at those.
-Seventy compromised hosts leave few rounds owed. The scenario's floor for that was 0.3, and we lowered it to 0.2 after seed 2. With all 40 authorities the play outgrew our memory.
+Seventy compromised hosts leave few rounds owed. Both plays fell below the scenario's floor of 0.3, which [its own seed meets with all 40 authorities](changed-tests.md#read-by-one-more-reader). With all 40 authorities the play outgrew our memory.
 
 ## The beat
 

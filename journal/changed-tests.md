@@ -608,5 +608,6 @@ The rule went, and so two tests of it were replaced. `TestOverloadedHostSlowsIts
 | Test | Change | Verdict |
 | --- | --- | --- |
 | The desk's drawn shifts | A breaker that is open by name and in a step is closed by name after the restore | As strict: every breaker must still end closed |
-
-`.ci/check-field`'s cases of a full disk now repeat their archive until it is whole, for up to 60 s. On a busy disk their rounds of 100 ms fail, and one archive met a slot that was still being closed. This has had no second reader.
+| `.ci/check-field`'s cases of a full disk | On a busy disk their rounds of 100 ms fail, and one archive met a slot that was still being closed. So they repeated it for 60 s, or 180 on a busy machine | **Was too wide.** Any failure was tried again. That hid a slot that never closes, since an archive goes past it after 30 s, and only that run exits 1. Now only a stop at a slot is tried again. The three cases pass on busy cores |
+| `fifty-forgers` | The floor of `rounds.owed_share` went from 0.3 to 0.2 | **It was weaker, and is 0.3 again.** The scenarios' rule is to report a seed that falls below, and run another. As written, seeds 1 to 5 owe 0.33, 0.25, 0.73, 0.47 and 0.72, by `check.OwedShare`. The plays that fell below had 8 and 4 authorities, not 40 |
+| `.ci/check-planted` | After 200 seeds, a short test of the changed package may catch a bug | **Weaker, and it stays.** Such a catch shows no symptom, so a test that fails only because the bug shifted a timing would count. And it says nothing of the simulator's checkers. The sound build must pass that test, and a bug that no test catches still gets 20,000 seeds. Without the help the step takes hours after each change to the protocol. `--record` is the old form: run it before a release |
