@@ -28,18 +28,27 @@ func TestDroppersInOneRegionCostNoRoundAndLittleFarAway(t *testing.T) {
 	}
 }
 
-// These hubs are about 0.75 busy when calm, as those of large-utility are. Without the droppers no round is late.
+// The busiest hub uses 0.84 of its core when calm, and no round is late then. The droppers are a clump at one end of the mesh.
 func TestDroppersBesideBusyHubsCostNoRoundInOtherRegions(t *testing.T) {
 	tooltest.Heavy(t)
 	t.Parallel()
 	tooltest.ExpectFailure(t, "RG1", "were missed in regions without a dropper")
 	const text = `
 warmup = "4s"
-duration = "8s"
+duration = "14s"
 mesh.topology = "../topologies/grid300.csv"
-hosts.cpu_slowdown = 21.0
+hosts.cpu_slowdown = 24.0
 voting = {authorities = 15, agents_per_authority = 60, placement = "regional", aligned = false}
-event = [{at = "0s", do = "drop-relay", only = "votes", share = 0.8, count = 20, pick = "adjacent"}]
+
+[[event]]
+at = "0s"
+do = "drop-relay"
+only = "votes"
+share = 0.8
+hosts = [
+	"133", "135", "136", "137", "140", "152", "153", "154", "155", "156",
+	"161", "162", "163", "164", "165", "166", "181", "183", "186", "188",
+]
 `
 	p, r, err := Run(t.Context(), tooltest.Must(scenario.Parse("../../../../scenarios/played.toml", []byte(text), nil)), io.Discard, nil)
 	if err != nil {
