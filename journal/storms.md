@@ -4,7 +4,7 @@
 All figures are single plays without messages, with a warm-up of 4 s but for the three seeds at the end. Bytes are a host's, sent and received. [The reference](../spec/scopes.md#busy-hubs) has the rules.
 
 **Only the openers' rule is in the product.** The relays' two rules, by lag and for other regions, weaken the promise that any honest path delivers. They are kept as [a patch](patches/busy-relays-refuse-floods.patch).
-By itself the openers' rule ended the storm at 800 hosts (41 missed rounds fell to 1), but **at 3,000 it only delayed it**: the second row below. With the later savings and without the relays' rules, 3,000 hosts were not played.
+By itself the openers' rule ended the storm at 800 hosts (41 missed rounds fell to 1), but **at 3,000 it only delayed it**: the second row below. [A later play](regions-played-again.md) has the later savings, without the relays' rules.
 The last three rows of that table, the last two under "Exhausters", and the three seeds of `slow-regions` were all played with the relays' rules.
 
 ## The calm storm had four small causes

@@ -11,5 +11,6 @@ Seen at full size on mixed links, and under attack on slow hosts.
 **What failed.** Dropping stale calls at the relay did not help: the last voter took 20.3 s at p99, against 18.2.
 
 **Limit.** A host that has more work than time is still late, and so is one whose link cannot carry a motion and an outcome for each of its authorities.
+[In three plays](../regions-played-again.md) of `slow-regions` every voter was told within 2 s of the opening. Beside exhausters one was not, nor was one in `large-utility`.
 
 **Tests.** `TestVoterOfManyAuthoritiesBehindASlowLinkGetsEachOutcomeInTime`, `TestVoterThatMissedAWholeRoundOfARunAsksForItsOutcome`, `TestVoterThatHeardOnlyTheMotionAsksForItsOutcome` and `TestVoterWhoseLoopIsFullStillKeepsAnOutcomeThatHasCome`.
