@@ -14,7 +14,7 @@
 
 - name: Leave a host stopped that has missed a forced handover or its revocation, unless it gets all manifests
   ansible.builtin.assert:
-    that: qmesh_running or qmesh_missed.stdout | default('') | length == 0 or qmesh_manifests == qmesh_signed
+    that: qmesh_running or qmesh_missed.rc | default(1) == 1 or qmesh_manifests == qmesh_signed
     fail_msg: "{{ inventory_hostname }} stays stopped until the running hosts have taken all manifests: {{ qmesh_missed.stdout | default('') }}"
     quiet: true
 
@@ -95,10 +95,13 @@
   ansible.builtin.import_tasks: start.yml
   when: not qmesh_running and not qmesh_out
 
+# Ansible can lose the output of a command that ends while its machine stalls.
 - name: Read all of the host's credentials
   ansible.builtin.command:
     argv: "{{ qmesh_run + ['credential', '--all'] }}"
   register: qmesh_credentials
+  until: qmesh_credentials.rc != 0 or qmesh_credentials.stdout | length > 0
+  delay: 1
   check_mode: false
   when: (qmesh_running or not ansible_check_mode) and not qmesh_out
   changed_when: false

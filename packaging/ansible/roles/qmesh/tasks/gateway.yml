@@ -6,10 +6,13 @@
     owner: "{{ qmesh_gateway_user }}"
     mode: "0700"
 
+# Ansible can lose the output of a command that ends while its machine stalls.
 - name: Ask for the host's credentials
   ansible.builtin.command:
     argv: "{{ qmesh_run + ['credential', '--all'] }}"
   register: qmesh_all_credentials
+  until: qmesh_all_credentials.rc != 0 or qmesh_all_credentials.stdout | length > 0
+  delay: 1
   changed_when: false
   check_mode: false
   no_log: true

@@ -19,7 +19,7 @@
         directory_mode: "0755"
       loop: "{{ qmesh_signed }}"
       changed_when: false
-    # What it holds under a number may be of another branch.
+    # What it holds under a number may be of another branch. The status gives the answer, since Ansible can lose the output in a stall.
     - name: Find a forced handover, or its own retirement or revocation
       ansible.builtin.shell:
         cmd: |
@@ -29,14 +29,17 @@
             fi
             last=$file
           done | grep -e '^+ authority .*: HANDOVER FORCED' -e {{ ('^+ host "' + inventory_hostname + '" (re') | quote }}
-          rm -r {{ qmesh_dir | quote }}/incoming
+          found=$?
+          rm -r {{ qmesh_dir | quote }}/incoming || exit 2
+          exit $found
       register: qmesh_missed
+      failed_when: qmesh_missed.rc not in [0, 1]
       changed_when: false
 
 # One that stays silent is given the new manifests as a new host is.
 # The operator has stopped the old voters of a forced handover, which would vote on without it.
 - name: Start a stopped host on the manifests that it holds
-  when: qmesh_missed is not skipped and qmesh_missed.stdout | length == 0
+  when: qmesh_missed is not skipped and qmesh_missed.rc == 1
   block:
     - name: Start the service
       ansible.builtin.command: # noqa: command-instead-of-module
