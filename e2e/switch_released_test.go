@@ -22,9 +22,8 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// buildVersion5 builds the commit that was released.
-func buildVersion5(t *testing.T) (host build, gateway string) {
-	const commit = "e7738002"
+// buildReleased builds the commit of a version that stores format 5.
+func buildReleased(t *testing.T, version, commit string) (host build, gateway string) {
 	if exec.Command("git", "-C", harness.Root(), "cat-file", "-e", commit).Run() != nil {
 		t.Skip("this copy of the source lacks the history with commit", commit)
 	}
@@ -33,12 +32,32 @@ func buildVersion5(t *testing.T) (host build, gateway string) {
 	if output, err := exec.Command("sh", "-c", steps, harness.Root(), commit, dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	return build{"5", filepath.Join(dir, "qmesh"), 5}, filepath.Join(dir, "qmesh-gateway")
+	return build{version, filepath.Join(dir, "qmesh"), 5}, filepath.Join(dir, "qmesh-gateway")
 }
 
 func TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	old, oldGateway := buildVersion5(t)
+	switchFromReleased(t, "5", "e7738002", func(north *district, gateway string) {
+		north.shedAll()
+		north.replaceGateways(gateway)
+		north.wantLeftToTheCrew() // Version 5 stored no sign that a permit is not a copy.
+		north.shedAll()
+		north.await(true, "ordered 0 MW, off 0 MW", "restore", "north", "--stage-every", "1s")
+	})
+}
+
+// The tests in field move its gateways on.
+func TestFleetOfVersion6SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	switchFromReleased(t, "6", "d3151040", func(north *district, _ string) {
+		north.shedAll()
+		north.await(true, "ordered 0 MW, off 0 MW", "restore", "north", "--stage-every", "1s")
+	})
+}
+
+// switchFromReleased switches a fleet forth, back and forth under load. Then it calls a function with this build's gateway.
+func switchFromReleased(t *testing.T, version, commit string, then func(north *district, gateway string)) {
+	old, oldGateway := buildReleased(t, version, commit)
 	next, nextGateway := build{own.Version(), harness.Build(t, "cmd/qmesh"), own.NewestFormat}, harness.Build(t, "cmd/qmesh-gateway")
 	main := electorate{"main", strings.Fields("e a b c d f culprit"), time.Second, hosttest.LongDeadline}
 	f := enrolFleet(t, old, square+" e-a e-c f-b f-d culprit-a culprit-f", main)
@@ -70,12 +89,7 @@ func TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNot
 		wantQuarantined()
 	}
 
-	north.shedAll()
-	north.replaceGateways(nextGateway)
-	north.wantLeftToTheCrew() // Version 5 stored no sign that a permit is not a copy.
-	north.shedAll()
-	north.await(true, "ordered 0 MW, off 0 MW", "restore", "north", "--stage-every", "1s")
-
+	then(north, nextGateway)
 	f.wantWaiting("c", waiting)
 	wantPrunedKept()
 	load.wantNothingLost()
