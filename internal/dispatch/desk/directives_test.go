@@ -379,7 +379,7 @@ func TestBreakerThatIsOpenByNameAndInAStepOutlastsTheRestore(t *testing.T) {
 
 func TestDeskWhoseClockIsWrongSeesASlowTripThatWasTakenBack(t *testing.T) {
 	tooltest.Slow(t)
-	for _, seed := range []uint64{409912766, 409914030} {
+	for _, seed := range []uint64{409912766, 409914030, 746590688} {
 		playDirectives(t, seed)
 	}
 }

@@ -27,7 +27,7 @@ func (e *early) keep(slot uint64, retry func(now time.Time)) {
 // heed tries them again once the clock is set forward. The mere passing of time must bring back none that was saved while all clocks ran ahead.
 func (e *early) heed(now time.Time) {
 	retries, wasSet := e.retries, now.Sub(e.looked) > farAhead
-	if e.looked = now; wasSet {
+	if e.looked = now.Round(0); wasSet { // Elapsed time does not show that a clock was set.
 		e.retries = nil
 		for _, slot := range slices.Sorted(maps.Keys(retries)) {
 			retries[slot](now)

@@ -356,7 +356,7 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	switch {
 	case !s.knows(t.Changed, t):
 	case !t.wanted(): // A trip that has left cannot be taken back, and the contact may be slow to show it.
-		t.Held = t.undecided() && s.sent.Sub(t.Tripped) < confirmWithin && (s.at.Sub(t.learned) < confirmWithin || !d.couldHear(now))
+		t.Held = t.undecided() && s.sent.Sub(t.Tripped) < confirmWithin && (min(s.at.Sub(t.learned), now.Sub(t.learned)) < confirmWithin || !d.couldHear(now))
 		if t.waits && t.Released.Sub(t.Tripped) >= step.ValidFor {
 			t.doubt = waitedInVain
 		}
