@@ -123,7 +123,9 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 		restore = nil
 	}
 	keep := where(p.feeders, func(f *feeder) bool { return willBeOff(f) && !slices.Contains(restore, f) })
-	restore = append(where(p.feeders, func(f *feeder) bool { return f.mayClose || f.spared && !f.counts && f.state == off && p.mayRelease(f) }), restore...)
+	restore = append(where(p.feeders, func(f *feeder) bool {
+		return f.mayClose || f.spared && !f.counts && (f.state == off || f.again) && p.mayRelease(f)
+	}), restore...)
 	held := where(restore, func(f *feeder) bool { return f.opened })
 	restore = where(restore, func(f *feeder) bool { return !f.opened })
 	waiting := slices.DeleteFunc(line, func(f *feeder) bool { return slices.Contains(open, f) })

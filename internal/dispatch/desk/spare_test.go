@@ -135,3 +135,19 @@ func TestPlanInAStandDownPromisesNoRelief(t *testing.T) {
 		t.Errorf("it warns of %q", plan.GetWarnings())
 	}
 }
+
+func TestPlanSaysThatItClosesASparedFeederWhoseLockoutHasBeenCleared(t *testing.T) {
+	w := newWorld(t, 100, tens(3)...)
+	w.order(0, 10, 0)
+	w.run(10 * time.Second)
+	w.breakers[0].LockedOut = true
+	w.give(0, &qmeshv1.OrderRequest{Mw: new(10.0), Except: []string{"f0"}})
+	w.run(time.Minute)
+	w.breakers[0].LockedOut = false
+	w.report()
+	if plan := w.order(0, 10, 0); len(plan.GetRestore()) != 1 {
+		t.Errorf("the plan is %v", plan)
+	}
+	w.run(time.Minute)
+	w.wantOff("f1")
+}
