@@ -128,3 +128,16 @@ func TestOverloadedRelayFailsNoTestForAHostWhoseAnswersAllWaitForIt(t *testing.T
 		t.Errorf("the list says of it: %s", saw.Words())
 	}
 }
+
+func TestRelayFailsNoTestOfMessagesWhileItsTesterIsShortOfTime(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	env := w.Host("y").Node.Env
+	receive := env.Ports[core.PortWatch]
+	env.Ports[core.PortWatch] = func(p core.Packet) { env.After(15*time.Second, func() { receive(p) }) }
+	for range 40 {
+		w.Hosts[0].Node.Env.LoadUntil[core.Short] = w.Hosts[0].Node.Env.Now() + 2*time.Second // It tests in between.
+		w.loses(4)
+	}
+	w.wantSuspects(1, "")
+}

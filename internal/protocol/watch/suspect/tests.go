@@ -200,13 +200,13 @@ func (l *Lookout) judgeTrace(t *test) {
 }
 
 // unexcused strikes out what the hosts of a path have explained. A relay that is short of time or of room is late with votes, and loses none.
-// Messages may wait for it for longer than a test does, and with them the excuses of the host beyond.
+// In an overloaded mesh messages may wait for longer than a test does, and with them the last host's own excuses.
 func (l *Lookout) unexcused(o outcome, path core.Path, class core.Class, since time.Duration) outcome {
-	losing, stalling := linkReset, path[len(path)-1:]
+	losing := linkReset
 	if class != core.ClassRound {
-		losing, stalling = linkReset|linkFull, path[len(path)-2:]
+		losing = anyCause
 	}
-	if l.excusesOn(path, since, losing) != nil || l.excusesOn(stalling, since, strained) != nil {
+	if l.excusesOn(path, since, losing) != nil || l.excusesOn(path[len(path)-1:], since, strained) != nil {
 		o.lost = 0
 	}
 	if l.excusesOn(path, since, anyCause) != nil {
