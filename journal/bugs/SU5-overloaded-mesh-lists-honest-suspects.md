@@ -1,10 +1,18 @@
-# SU5: a mesh that an attack has overloaded lists honest suspects
+# SU5: an overloaded mesh lists honest suspects
 
-State: open
+State: partly fixed
 
-Known issue (Watching): While an attack overloads most relays, `qmesh suspects` can list honest ones, though not as confirmed. Inspect a host before you avoid it.
+Known issue (Watching): An honest relay can be confirmed as a suspect if the host behind it is overloaded. Inspect both before you avoid either.
 
-Found by one play of `field-hardware` with no messages, and 30 droppers from 2 s. It saved 45 of 960 rounds, and did not recover in 46 s: [KL9](KL9-signed-floods-fill-the-processors.md). A play is harsher on floods than real hosts.
-The list had 12 hosts, of which 4 dropped. Five honest ones were "repeated", and none was confirmed.
+Found by one play of `field-hardware` with no messages, and 30 droppers from 2 s. It saved 45 of 960 rounds: [KL9](KL9-signed-floods-fill-the-processors.md). The list had 12 hosts, of which 4 dropped.
+Later, 30 real hosts that were starved of processor time for eight minutes confirmed an honest one, which pages. [The journal](../suspects.md#the-last-check) has the runs.
 
-It is not traced, and has no test. Such reports move no path and take no vote.
+**Cause.** An overloaded host had up to 930 kB waiting for the relay before it. So none of its echoes came within a test, and with them none of its excuses. The relay's own overload excused only lateness, and it failed the test.
+
+**Fix.** Lost test messages are excused by the overload of any host on the path, the tester included. A host that is short of time says that its list may lack suspects.
+The price: a relay that drops only messages and pleads overload is never confirmed. It could already plead a full link.
+
+**Left.** If only the last host is overloaded, nobody can say so. The list then says that it cannot tell the relay from that host. The relay could plead that this link's heartbeats are late, which was not tried.
+The real hosts' case has not been seen again with the fix or without it, so we do not know that it is covered.
+
+**Tests.** `TestOverloadedRelayFailsNoTestForAHostWhoseAnswersAllWaitForIt`, `TestRelayFailsNoTestOfMessagesWhileItsTesterIsShortOfTime` and `TestHostThatIsShortOfTimeDoesNotSayThatNobodyIsSuspect`. `TestRelayIsNotConfirmedForAHostBehindItThatAloneIsOverloaded` is expected to fail.

@@ -115,13 +115,18 @@ func TestRelayIsNotNamedForAHostBehindItThatHasTimeOnlyForVotes(t *testing.T) {
 	w.wantSuspects(1, "")
 }
 
+// lags has a host answer later than any test waits.
+func (w *world) lags(name string) {
+	env := w.Host(name).Node.Env
+	receive := env.Ports[core.PortWatch]
+	env.Ports[core.PortWatch] = func(p core.Packet) { env.After(15*time.Second, func() { receive(p) }) }
+}
+
 func TestOverloadedRelayFailsNoTestForAHostWhoseAnswersAllWaitForIt(t *testing.T) {
 	tooltest.Slow(t)
 	w := onlyWay(t)
 	w.Host("x").Node.Env.LoadUntil[core.Short] = time.Hour
-	env := w.Host("y").Node.Env
-	receive := env.Ports[core.PortWatch]
-	env.Ports[core.PortWatch] = func(p core.Packet) { env.After(15*time.Second, func() { receive(p) }) }
+	w.lags("y")
 	w.loses(120)
 	w.wantSuspects(1, "x once")
 	if saw := w.look(1).Suspects[0].Reports[0]; saw.Counts[suspect.ExcusedLosses] == 0 || saw.Counts[suspect.LostProbes] > 0 {
@@ -132,12 +137,20 @@ func TestOverloadedRelayFailsNoTestForAHostWhoseAnswersAllWaitForIt(t *testing.T
 func TestRelayFailsNoTestOfMessagesWhileItsTesterIsShortOfTime(t *testing.T) {
 	tooltest.Slow(t)
 	w := onlyWay(t)
-	env := w.Host("y").Node.Env
-	receive := env.Ports[core.PortWatch]
-	env.Ports[core.PortWatch] = func(p core.Packet) { env.After(15*time.Second, func() { receive(p) }) }
+	w.lags("y")
 	for range 40 {
 		w.Hosts[0].Node.Env.LoadUntil[core.Short] = w.Hosts[0].Node.Env.Now() + 2*time.Second // It tests in between.
 		w.loses(4)
 	}
+	w.wantSuspects(1, "")
+}
+
+func TestRelayIsNotConfirmedForAHostBehindItThatAloneIsOverloaded(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "SU5", "x confirmed or another")
+	w := onlyWay(t)
+	w.Host("y").Node.Env.LoadUntil[core.Short] = time.Hour
+	w.lags("y")
+	w.loses(120)
 	w.wantSuspects(1, "")
 }
