@@ -226,3 +226,33 @@ The build of 1 with no memory of attacks has still not been tried in a run that 
 
 No run since dockets has been in true time beside version 6, and 3,000 real hosts have never run. One machine holds 800 only when dilated, and cannot hold the memory of 3,000.
 40 machines of 8 cores carry 800 and 1,951 hosts. `large-utility` gets 60.
+
+All 40 machines stayed for the whole list, and 3,000 hosts fitted on them when dilated. **The median machine lost 23 to 43% of its time to others, and the worst 61 to 76%.** So their hosts were slower than the scenarios ask.
+The build is this release before [LB1](bugs/LB1-late-ballots-make-no-proof.md) and before spread authorities [waited amid floods](peaks.md). The second `large-utility` has LB1's fix.
+
+`field-hardware` ran for 20 s, with the attack from 4 s and an expiry of 10 s, on seeds 84101 to 84103. The builds took turns.
+
+| Build | Winnable rounds missed | In the warm-up | Saved, of 400 | Clear votes, p50 ms | Last voter, p99 s | Messages that arrived, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| d3151040 | 189 of 259, 176 of 250, 203 of 287 | 73, 31, 5 | 71, 78, 92 | missed | 20, 25, 25 | 97, 99, 97 |
+| Version 7 | 162 of 279, 188 of 270, 179 of 267 | 0, 28, 10 | 119, 88, 89 | 1,906, missed, missed | 25, 25, 27 | 94, 91, 96 |
+| Version 7, `--dilate 3`, the first seed | 120 of 277 | 0 | 183 | 1,686 | 23 | 90 |
+
+Version 6's lab refused `--dilate` on several machines. **On these machines both builds miss about two thirds of the rounds, so the main job is not won back.** The budget refused 115 to 188 rounds of the new build's, and 187 to 274 of the old.
+Dilated, a host used 0.175 core, where the attack has 0.2 to spend. [The steady machine](where-the-time-goes.md) is far faster for the same scenario. A mesh that is a little too slow does not miss a few rounds, but most.
+
+The others ran as written, on fresh seeds, with 1% loss on links of up to 1 Mbit/s.
+
+| Scenario | Dilated | Winnable rounds missed | p50 ms | p99 | Close votes, p99 | Last voter, p99 s | Messages that arrived, % |
+| --- | --: | --- | --- | --- | --- | --- | --- |
+| `slow-regions` | 2 | 0, 0 of 1,176; 13 of 1,169 | 303, 307, 326 | 680, 751, missed | 664, 547, 1,676 | 1.4, 1.4, 4.1 | over 99.99 twice, and 98.9 |
+| `slow-mixed` | no | 1, 0, 1 of 480 | 428, 453, 378 | 1,306, 1,242, 1,377 | missed, 1,916, 1,520 | 3.1, 4.1, 3.4 | 100 |
+| `peak-failure` | 2 | 49 of 875 | 1,090 | missed | missed | 3.7 | 97.2 |
+| `large-utility` | 3 | 403 of 2,921; 294 of 2,894 | 615, 543 | missed | missed | 25, 23 | 92.5, 93.5 |
+
+- **No run gave a wrong or lost tally, or quarantined an honest host.**
+- `slow-regions` gave up a few messages that had room in each run. The third also missed 10 rounds in its warm-up, which we did not trace.
+- One miss of `slow-mixed` was 225 ms late, and the other was inconclusive.
+- In `peak-failure` a standby's first tally took up to 4.9 s, and a restarted voter counted within 2.8.
+- `large-utility` held until [the exhausters and the second wave of proofs](regions-played-again.md). The first run proved 48 cheats and missed two, which found LB1. The second proved 49, and missed none.
+  Proofs spread within 2.6 and 3.6 s, but for single hosts that still lacked some when the run ended. Some voters were never told of saved rounds. The largest host took 242 and 262 MiB.
