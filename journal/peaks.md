@@ -60,6 +60,50 @@ Earlier tries had built the two halves of the first change apart. A new tree alo
 
 **The price.** A dropper that says that a link is lost goes unblamed for that tree, and is waited for up to a fifth of the deadline. It can do so three times, and then once a minute.
 
+## Fresh seeds
+
+Version 7's last build was played, and not run on real hosts. A takeover counts until the standby's first tally, so it includes that round.
+
+| Scenario | Seed | Owed rounds missed | Slowest takeover, s | Slowest rejoin, s |
+| --- | --- | --: | --: | --: |
+| `peak-failure` | 9101 | **228** of 971 | 4.05 | 2.62 |
+| | 9102 | 0 of 967 | 4.34 | 2.38 |
+| | 9103 | **209** of 974 | 4.02 | **3.56** |
+| `peak-failure-small` | 9101 | 0 of 85 | none | 2.42 |
+| | 9102 | 0 of 211 | 3.93 | 1.06 |
+| | 9103 | 0 of 211 | 3.77 | 0.85 |
+| The same with messages | 9102 | 0 of 211 | 3.94 | 1.03 |
+| | 9103 | **2** of 211 | 3.78 | 1.21 |
+| | 9104 | 0 of 96 | 4.04 | 2.47 |
+
+With seed 9101 the deaths split the small mesh into parts of 54, 37 and 17 hosts, and with 9104 as many rounds had no quorum. So both miss the goal for the share of owed rounds. The two small misses are [PK4](bugs/PK4-returning-acting-host-opens-unasked.md).
+
+**At full size the return is the trouble, and no longer the deaths** ([PK5](bugs/PK5-return-of-dead-hubs-sets-off-floods.md)). While the hubs are down, some 14 hosts are over 0.9 busy, and a step takes 165 ms where it took 120.
+The dead return at 31.3 s and catch up, and 20 to 30 slots are closed in each period. Steps pass 250 ms, which counts as a stall, since lateness is expected only for 8 s after a loss. No opener waits amid the others' floods, because that rule leaves out spread authorities.
+
+| Seed 9101, the 2 s from | 30 s | 32 | 34 | 36 | 38 | 40 | 42 | 44 | 46 | 48 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| Rounds saved in time, of about 40 | 42 | 21 | 9 | 3 | 0 | 4 | 14 | 18 | 26 | 42 |
+| With [the rule for spread authorities too](patches/spread-authorities-wait-amid-floods.patch) | 40 | 35 | 36 | 46 | 42 | 42 | 40 | 39 | 40 | 42 |
+
+With that patch, seeds 9101 and 9103 missed 7 and 1 owed rounds, and the slowest rejoin took 2.43 s. They are the seeds that showed the fault, and no fresh one was played.
+It has a price. On `grid800` with fast hosts, 30 central relays dropped replies for 8 s. Both builds saved 168 rounds and missed no owed one, but the slowest took 1,908 ms with the patch and 1,666 without.
+Slow hosts under attack were not played with it, so it is left out. To expect lateness for 8 s after links come back would have no such price, and was not tried.
+
+**Lies to the new rules.** These are simulated calls on 118 hosts, with links of 4 and of 14 ms, and nine attacks by relays.
+
+| Beside the attack | Rounds missed, of 216 at each delay | Ninth decile at 4 ms, in ms |
+| --- | --: | --: |
+| Nothing | 0 and 0 | 735 |
+| Two openers keep pretending to order floods | 0 and 0 | 757 |
+| Two more hubs die in the round. Of 135 | 0 and 0 | 373 |
+| The droppers say that links are lost: [PK3](bugs/PK3-false-word-of-a-lost-link-helps-droppers.md) | 0 and **9** | 1,200 |
+
+The rule counts authorities, so one host that opens for two can set it off. Its orders may name hosts that do not exist, and then cost no floods.
+A busy relay passed each vote of a burst once, in frames of up to 105 kB. One that is not holding messages back writes no frame much over 32 KiB, even on a link that is declared fast.
+
+A wide run of the outside check on four shared cores, to catch [FW1](bugs/FW1-starved-hosts-give-followers-a-gap.md) on real hosts, was stopped after 11 minutes with no record.
+
 ## Floods that kept themselves going
 
 In `overload-attack` the trees soon brought 46 to 50 replies where 40 would do, and yet all voters flooded until the run ended. A tree that is lossy and slow keeps its floods. But it took 90 ms a step without them, and 600 ms beside them.
