@@ -62,7 +62,7 @@ Earlier tries had built the two halves of the first change apart. A new tree alo
 
 ## Fresh seeds
 
-Version 7's last build was played, and not run on real hosts. A takeover counts until the standby's first tally, so it includes that round.
+These are plays, from before the change that is described below. A takeover counts until the standby's first tally, so it includes that round.
 
 | Scenario | Seed | Owed rounds missed | Slowest takeover, s | Slowest rejoin, s |
 | --- | --- | --: | --: | --: |
@@ -79,16 +79,16 @@ Version 7's last build was played, and not run on real hosts. A takeover counts 
 With seed 9101 the deaths split the small mesh into parts of 54, 37 and 17 hosts, and with 9104 as many rounds had no quorum. So both miss the goal for the share of owed rounds. The two small misses are [PK4](bugs/PK4-returning-acting-host-opens-unasked.md).
 
 **At full size the return is the trouble, and no longer the deaths** ([PK5](bugs/PK5-return-of-dead-hubs-sets-off-floods.md)). While the hubs are down, some 14 hosts are over 0.9 busy, and a step takes 165 ms where it took 120.
-The dead return at 31.3 s and catch up, and 20 to 30 slots are closed in each period. Steps pass 250 ms, which counts as a stall, since lateness is expected only for 8 s after a loss. No opener waits amid the others' floods, because that rule leaves out spread authorities.
+The dead return at 31.3 s and catch up, and 20 to 30 slots are closed in each period. Steps pass 250 ms, which counts as a stall, since lateness is expected only for 8 s after a loss. No opener waited amid the others' floods, because that rule left out spread authorities.
 
 | Seed 9101, the 2 s from | 30 s | 32 | 34 | 36 | 38 | 40 | 42 | 44 | 46 | 48 |
 | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
 | Rounds saved in time, of about 40 | 42 | 21 | 9 | 3 | 0 | 4 | 14 | 18 | 26 | 42 |
-| With [the rule for spread authorities too](patches/spread-authorities-wait-amid-floods.patch) | 40 | 35 | 36 | 46 | 42 | 42 | 40 | 39 | 40 | 42 |
+| With the rule for spread authorities too | 40 | 35 | 36 | 46 | 42 | 42 | 40 | 39 | 40 | 42 |
 
-With that patch, seeds 9101 and 9103 missed 7 and 1 owed rounds, and the slowest rejoin took 2.43 s. They are the seeds that showed the fault, and no fresh one was played.
-It has a price. On `grid800` with fast hosts, 30 central relays dropped replies for 8 s. Both builds saved 168 rounds and missed no owed one, but the slowest took 1,908 ms with the patch and 1,666 without.
-Slow hosts under attack were not played with it, so it is left out. To expect lateness for 8 s after links come back would have no such price, and was not tried.
+**They now wait too, in a mesh of 256 hosts or more.** Seeds 9101 and 9103 then missed 7 and 1 owed rounds, and the slowest rejoin took 2.43 s. They are the seeds that showed the fault, and no fresh one was played.
+It has a price. On `grid800` with fast hosts, 30 central relays dropped replies for 8 s. Both builds saved 168 rounds and missed no owed one, but the slowest took 1,908 ms with the change and 1,666 without.
+Slow hosts under attack were not played with it, nor smaller meshes, which keep the old rule. To expect lateness for 8 s after links come back would have no such price, and was not tried.
 
 **Lies to the new rules.** These are simulated calls on 118 hosts, with links of 4 and of 14 ms, and nine attacks by relays.
 

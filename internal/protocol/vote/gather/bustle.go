@@ -15,6 +15,9 @@ import (
 // That takes the orders of manyOrders openers, each for manyReplies, within bustleLasts.
 const manyOrders, manyReplies, bustleLasts = 2, 16, time.Second
 
+// A spread authority waits so only in a mesh of manyHosts or more. journal/peaks.md has the gain and the price.
+const manyHosts = 256
+
 // bustle holds until when each authority's last order counts.
 type bustle map[manifest.AuthorityID]time.Duration
 
@@ -32,5 +35,6 @@ func (s *Series) amidFloods() bool {
 	if _, counted := all[own]; counted {
 		others--
 	}
-	return others >= manyOrders && !scope.Of(s.g.env.Manifest()).Spread(own)
+	m := s.g.env.Manifest()
+	return others >= manyOrders && (len(m.Hosts) >= manyHosts || !scope.Of(m).Spread(own))
 }

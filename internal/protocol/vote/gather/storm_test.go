@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -19,9 +20,12 @@ import (
 const townVoters, townQuorum = 60, 41
 
 // newTown is a region in which a opens for voters behind a hub. It reaches that by x, by y and z, or through another region. The junction y opens for two more authorities.
-func newTown(t *testing.T) *region {
+func newTown(t *testing.T) *region { return newTownWith(t, " far39-hub") }
+
+// newTownWith has the link that completes the way through the other region, or none.
+func newTownWith(t *testing.T, longWay string) *region {
 	tooltest.Slow(t)
-	edges := "a-x x-hub a-y y-z z-hub y-x a-far0 far39-hub"
+	edges := "a-x x-hub a-y y-z z-hub y-x a-far0" + longWay
 	for i := range 39 {
 		edges += fmt.Sprintf(" far%d-far%d", i, i+1)
 	}
@@ -74,7 +78,18 @@ func (r *region) othersFlood(number uint64) {
 func (r *region) lists() uint64 { return r.Host("a").Node.Gather.Stats().Retries }
 
 func TestTreeThatOthersFloodsDelayAddsNoFloodsOfItsOwn(t *testing.T) {
-	r := newTown(t)
+	newTown(t).delayTreeAmidFloods()
+}
+
+func TestSpreadAuthorityOfALargeMeshAddsNoFloodsToOthers(t *testing.T) {
+	r := newTownWith(t, "")
+	if !scope.Of(r.Chain.Latest()).Spread(0) {
+		t.Fatal("the authority is not spread")
+	}
+	r.delayTreeAmidFloods()
+}
+
+func (r *region) delayTreeAmidFloods() {
 	r.othersFlood(1)
 	r.Run(period)
 	r.Conduct[r.Host("x").ID] = func(_ core.HostID, p *core.Packet) time.Duration {
@@ -85,7 +100,7 @@ func TestTreeThatOthersFloodsDelayAddsNoFloodsOfItsOwn(t *testing.T) {
 	}
 	before := r.lists()
 	if _, took := r.round(townQuorum); took >= period || r.lists() > before {
-		t.Errorf("the round took %v, and %d lists", took, r.lists()-before)
+		r.t.Errorf("the round took %v, and %d lists", took, r.lists()-before)
 	}
 }
 
