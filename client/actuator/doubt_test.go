@@ -740,6 +740,19 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Error("it reads on, though a quorum has said so since")
 			}
 		},
+		"a new state file asks again soon where the history begins": func(t *testing.T, s *ticking) {
+			time.Sleep(time.Hour)
+			s.listed, s.takes = []*client.Result{h.older}, 20*time.Millisecond
+			s.noOldest.Store(true)
+			config := s.config()
+			config.Now, config.Seen, config.Earlier = s.trueTime, func([]*verify.Outcome) {}, func([]*verify.Outcome) {}
+			r := run(t, config)
+			r.wantNone(time.Second)
+			s.noOldest.Store(false)
+			if r.wantNone(4 * time.Second); !r.KnowsEarlier() {
+				t.Error("it reads on, though a quorum would say so now")
+			}
+		},
 		"an order in line is recorded with the end of the one before it, and is not marked for that": func(t *testing.T, s *ticking) {
 			r := s.start()
 			s.until(h.newer)

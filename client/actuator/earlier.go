@@ -52,13 +52,15 @@ func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 	floor = max(floor, a.schedule.First())
 	a.mu.Unlock()
 	var asked time.Time
+	var askAfter time.Duration
 	for wait, told := time.Duration(0), false; ctx.Err() == nil; pause(ctx, wait, nil) {
-		// The voters' word only shortens the reading. They give none while a handover waits.
-		if !told && time.Since(asked) > rereadAfter {
+		// The voters' word only shortens the reading. They give none while a handover waits, or just after they have started.
+		if !told && time.Since(asked) > askAfter {
 			oldest, err := a.config.Host.OldestSlot(ctx, a.config.Authority)
 			if err == nil && oldest > floor {
 				err = a.passOver(ctx, floor, min(oldest, below))
 			}
+			askAfter = min(2*askAfter+retryAfter, rereadAfter)
 			if told, asked = err == nil, time.Now(); told {
 				floor = max(floor, oldest)
 			}
