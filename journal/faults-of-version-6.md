@@ -54,3 +54,24 @@ Version 6 then had no failed round at its archiver: those slots read `archived`.
 | 500 relays behind mosquitto at 600 ms, after a reset, and a restart of the broker or the gateway | All open after 18 to 19 s |
 | 100 breakers over DNP3 or Modbus at 600 ms, on a fake clock | `TestEachBreakerOfALargeSiteOnASlowLineIsTrippedOnceInALastingSag` passes. [It takes minutes](large-sites.md) |
 | The store's second writer | `TestPowerCutAtAnyStepOfACommitWithoutAMapLosesNoSyncedRow` and `TestNoFlippedBitHidesARowThatWasWrittenWithoutAMap` pass |
+
+## The last check
+
+Another model-run tester ran all scripts of versions 5 and 6 against the finished build, on four busy cores.
+
+**Version 6: 11 of 11 pass.** The field scripts had `local = false`. JS1 ran at 544 kbit/s, and saved 160 of 160 rounds after the split.
+The 38 tests above pass, and 500 relays behind mosquitto were open after 18 to 19 s in each of the three cases. No fix was taken out to see its test fail.
+
+**Version 5: 184 of 189 pass, none shows its bug, and five can no longer run.**
+
+| Cases | What happened |
+| --- | --- |
+| All with gateways | A first run was stopped: with no guards in their files the gateways closed nothing, so one case failed, three timed out, and others passed for no good reason. The copies add `mesh.closer`, `local = false`, `operations = "none"` and, with no meter, `relies_on_voters` |
+| Two on the launcher | They read `internal/daemon/release` now |
+| Three that could not run at first | One read a file that the copy rewrites, and one a log line that is now JSON. One starts the Python example, which now needs `--qmesh` and a state of its own. Then they passed |
+| XU1, XU4 | `convert` now exits with 1 as it asks for `by_hand` or `reserve`. The copies take that as the question that they want |
+| Two on slow and hung disks | Beside eleven other cases they saved too few rounds to tell. Three at a time, they passed |
+| XQ2, XQ7, XQ8, XQ9 | **Not runnable.** Their stand-ins for a faulty host no longer build. Those of XQ2 and XQ9 did not at version 6 either |
+| XU16 | **Not runnable.** It exits with 0 only because `restart.yml` is gone |
+
+No second reader has checked these copies, and the controls were not run.

@@ -32,3 +32,29 @@ After each switch the same order must go on opening and closing breakers. Last, 
 
 **Wrong guess.** That a permit would outlast the change of a gateway's build, as it does a short restart. This build wants a stamp which shows that the state is no old copy, and version 5 wrote none.
 To honour those permits would also trust ones that version 5 kept by its mistakes. So they end, the manual says so, and the test wants those breakers left open.
+
+## A fleet of version 6
+
+No test switched hosts of version 6, so the same steps now run for d3151040 too.
+
+A model-run tester also followed the manual on seven Debian machines with systemd, the real packages and the playbooks. Five had a gateway and three Modbus breakers.
+An order rotated, and agents built with version 6 proposed every 1.1 s, followed the outcomes on every host, and sent 350 messages a second.
+The hosts went forth, back and forth, and the release was made final. Eight breakers, shed by an order and by a sag, stood open while the gateways moved on, and were restored in every run.
+
+| Run | Rounds saved | Messages | Lost, repeated or out of order | After the way back |
+| --- | --- | --- | --- | --- |
+| Counters from the start | 420 of 421. One failed at a switch, and its proposer was told | 162,660 | 0 | Eight more shed breakers were restored |
+| Counters added to the table at step 4 | 763 of 763 | 294,284 | 0 | **No shed breaker was restored, and orders passed over every feeder.** The original files had no counters, and differed from the table. `feeders` said both |
+| The same, going back with nothing shed, and then deploying the old `qmesh gateways` output | 559 of 559 | 215,086 | 0 | Orders rotated. The manual now has that step |
+
+One archive was continued by each release in turn, and verified each time.
+
+Version 6 also wrote a stored network, by the steps of version 5's. Its files verify, its clients resume, and its rounds read as saved.
+Two tests failed on what they expect of version 5. Version 6's first `prune` deletes nothing, so its "pruned" rounds are still saved, and `incident` gave no warning that its archive may lack proofs. That network was not kept.
+
+**A fresh clone,** with empty caches, on two cores of a machine at a load of about 100: the demo took 118 s, and the short tests then 271 s.
+`go install` from a local git URL took 81 s, and all three demos ran from it. That found [UP1](bugs/UP1-new-gateway-is-unsure-for-30-s.md). The Debian package has no `qmesh-lab`, so it cannot run them.
+
+**Not traced.** In the dispatch demo the gateway of the stuck breaker is sometimes silent at first, and the trip that makes up for it then comes after 13 s, and not 5. This was also seen after UP1's fix.
+
+`check-gateway-files` passed under `.ci/freeze` once before [UP2](bugs/UP2-ansible-loses-output-in-a-stall.md)'s fix, and twice after it.
