@@ -34,7 +34,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | --- | --- | --- |
 | What does the manifest say of links, regions and suspects? | [lines-in-the-manifest](lines-in-the-manifest.md) | |
 | How can slow hosts afford floods, with every proof kept? | [dockets](dockets.md), [ahead](ahead.md), [attacks-on-dockets](attacks-on-dockets.md) | [waybills](waybills.md), [sign-later](sign-later.md) |
-| How does a round keep to its region? | [scopes](scopes.md), [storms](storms.md) | |
+| How does a round keep to its region? | [scopes](scopes.md), [storms](storms.md), [regions-played-again](regions-played-again.md) | |
 | How do paths and shares go by a link's rate? | [declared-lines](declared-lines.md) | |
 | What did second readers find in version 7? | [closing-and-intake](second-reading-closing-and-intake.md), [dockets](second-reading-dockets.md), [gateway](second-reading-gateway.md), [rounds](second-reading-rounds.md), [scopes](second-reading-scopes.md), [suspects-and-lines](second-reading-suspects-and-lines.md), [directives-tested](directives-tested.md), [faults-of-version-6](faults-of-version-6.md) | |
 | What do 800 slow hosts on many machines show? | [full-size-runs](full-size-runs.md) | |
@@ -77,7 +77,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | What becomes of a call whose caller has gone? | [abandoned-calls](abandoned-calls.md) | |
 | When does a former host's word on a lost message count? | [mail-counterfoils](mail-counterfoils.md) | |
 | What happens when a table is full? | [mail-tables](mail-tables.md) | |
-| How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md), [mail-queues](mail-queues.md), [mail-thin-lines](mail-thin-lines.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
+| How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md), [mail-queues](mail-queues.md), [mail-thin-lines](mail-thin-lines.md), [links-checked](links-checked.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
 | How does a flow find an honest path? | [mail-credit](mail-credit.md), [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |
 | Where does a message's CPU go? | [mail-slices](mail-slices.md), [mail-tick](mail-tick.md), [mail-pipe](mail-pipe.md), [mail-at-hubs](mail-at-hubs.md) | [mail-costs](mail-costs.md) |
 | What if a record does not parse? | [mail-records](mail-records.md) | |
@@ -137,7 +137,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | What does the simulator try? | [simulator](simulator.md), [simulator-widening](simulator-widening.md) |
 | What does the lab hold the mesh to? | [lab-judgement](lab-judgement.md), [drawn-scenarios](drawn-scenarios.md) |
 | How does the lab run at full size? | [lab-machines](lab-machines.md), [lab-records](lab-records.md), [link-emulator](link-emulator.md), [slow-time](slow-time.md), [packet-loss](packet-loss.md), [three-thousand-played](three-thousand-played.md) |
-| What does the outside check cover? | [outside-check](outside-check.md), [outside-check-5](outside-check-5.md) |
+| What does the outside check cover? | [outside-check](outside-check.md), [outside-check-5](outside-check-5.md), [outside-check-7](outside-check-7.md) |
 | What does CI judge, and on which clock? | [ci](ci.md) |
 | How does a fleet change its release? | [upgrading](upgrading.md) |
 | Which warnings became defaults? | [defaults](defaults.md) |

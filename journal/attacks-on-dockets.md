@@ -19,7 +19,7 @@ They are forms of old actions, since a new action would have changed every drawn
 | `fifty-forgers`, 800 hosts, 8 authorities, seed 1 | 44, within 18 ms | 0 | 0 of 24 |
 | The same with 4 authorities, seed 2 | 49, within 111 ms | 0 | 0 of 8 |
 
-With seed 2, the last forger had no honest neighbour, and forged nothing. With seed 1 the checker excused one, whose act no honest host could prove, and five or more reported no act. We did not look at those.
+With seed 2, the last forger had no honest neighbour, and forged nothing. With seed 1 the checker excused one, whose act no honest host could prove, and five or more reported no act. [None of those had forged anything for an honest host](regions-played-again.md).
 Seventy compromised hosts leave few rounds owed. Both plays fell below the scenario's floor of 0.3, which [its own seed meets with all 40 authorities](changed-tests.md#read-by-one-more-reader). With all 40 authorities the play outgrew our memory.
 
 ## The beat

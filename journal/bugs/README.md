@@ -1039,6 +1039,23 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [SU3](SU3-only-relay-drops-replies-unnamed.md) | The only relay of a voter could drop its replies, pass the tests and never be named | fixed |
 | [SU4](SU4-replayer-frames-its-neighbours.md) | A host that repeated its own packets had its honest neighbours confirmed for junk | fixed |
 | [GA8](GA8-reserve-stays-open-after-a-close-by-hand.md) | After a close by hand, the next sag did not close a reserve | fixed |
-| [SU5](SU5-overloaded-mesh-lists-honest-suspects.md) | A mesh that an attack has overloaded lists honest suspects | open |
+| [SU5](SU5-overloaded-mesh-lists-honest-suspects.md) | An overloaded mesh lists honest suspects | partly fixed |
 | [RG1](RG1-floods-spread-between-regions.md) | With 3,000 slow hosts, one region's floods set off the next one's | open |
 | [FW1](FW1-starved-hosts-give-followers-a-gap.md) | On starved hosts, followers are told of a gap where slots were closed late | open |
+| [GA10](GA10-standby-says-that-a-transfer-may-go-on.md) | `open` and `close` exited with 0 on a standby's word, while an opposite command was on its way | fixed |
+| [GA11](GA11-restore-except-closes-that-feeder-first.md) | `restore --except` closed the feeder that it seemed to leave out | fixed |
+| [GA12](GA12-six-wrong-words-on-directives.md) | Six things that the commands said wrongly, or not at all | fixed |
+| [GA13](GA13-standby-hides-the-end-of-an-opening.md) | A breaker stayed open by name after its close, beside a standby | fixed |
+| [GA14](GA14-orders-from-clocks-that-ran-ahead-come-back.md) | What was saved while all clocks ran ahead stopped true orders | fixed |
+| [GA15](GA15-desk-does-not-see-its-clock-set.md) | GA4's fix did nothing on a real host | fixed |
+| [GA9](GA9-dispatchers-trip-holds-up-a-sags.md) | A dispatcher's trip that was stopped, or waited, held up a sag's | fixed |
+| [LB1](LB1-late-ballots-make-no-proof.md) | Two ballots made no proof if one came after the deadline | fixed |
+| [LM1](LM1-a-delayer-buys-a-dropper-time.md) | A relay that delayed messages bought a dropper time | fixed |
+| [OC1](OC1-dead-host-reads-well-with-a-new-key.md) | A dead host read well when it got a new key | fixed |
+| [OC2](OC2-rejoined-host-counts-dead-voters.md) | A host that had been cut off counted dead voters in the spare | fixed |
+| [OC3](OC3-unused-slots-stay-catching-up.md) | Unused slots read `catching up` on hosts that had not pruned them | open |
+| [PK3](PK3-false-word-of-a-lost-link-helps-droppers.md) | Droppers that say that a link is lost cost rounds on long paths | open |
+| [PK4](PK4-returning-acting-host-opens-unasked.md) | An acting host that has just returned opens a slot without asking | open |
+| [PK5](PK5-return-of-dead-hubs-sets-off-floods.md) | The return of dead hubs sets off floods | open |
+| [UP1](UP1-new-gateway-is-unsure-for-30-s.md) | A gateway that started with its mesh was unsure for 30 s | fixed |
+| [UP2](UP2-ansible-loses-output-in-a-stall.md) | Playbooks trusted output that Ansible can lose | fixed |
