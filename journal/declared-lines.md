@@ -103,6 +103,8 @@ Without those a test's busy hub sent its spur 22 kbit/s and not 92. But the spur
 
 ## Where it stands
 
+[A later check](links-checked.md) has fresh seeds, and a split that real hosts did not get over in time.
+
 With 1% loss on links of 1 Mbit/s or less, on seeds 68101 to 68103. No voter went without its say or its tallies, and no message was missed.
 
 | | Owed rounds missed | Clear votes, p99 ms | Close votes | Mean calm backup | Mean spur, kbit/s with messages |
