@@ -118,3 +118,34 @@ Once each exit was also asked for its excuses as a vote, it named 12, and 4 of t
 | 3,000 hosts | Played with ten authorities of 60: three hosts that had heard nothing named the dropper 3.8 s after a first look. What revoking it would do took 0.13 s |
 
 The dashboard's queries run against a real Prometheus. It has never been opened in Grafana, which we could not install.
+
+## The last check
+
+| Promise | Run |
+| --- | --- |
+| A lone attacker among 30 to 200 | 45 fresh draws, five of each attack but the next: named and first on every host in all |
+| A relay that passes tests and drops only replies | 40 fresh draws: first in 34, so **short of nine in ten**. In the other six the list said that it could not tell the first host from the dropper. In one of those, only that remark named it |
+| Calm on busy cores | A real hour of 30 hosts with 123 kills and pauses, on three cores shared with builds and plays. **It would have paged.** Nobody was listed for 35 minutes. Then other work starved the hosts, and for eight minutes a sixth of the rounds opened. One host was confirmed, and six were repeated in that spell and a later one |
+| The same, played, with the fixes below | 152 kills and pauses: nobody was listed |
+| Fifty slanderers | The simulated test passed on five fresh seeds |
+| By the manual | Ten real hosts: the dropper was named after about 20 s and confirmed after about 50 s, and no other was named. It was avoided, revoked and readmitted, and all 81 proposals were saved. Two revocations that would have stopped voting were refused |
+
+**The six draws.** In four, a single reply was lost in a row of two or three relays, which then had equal weights. In two, rows of five or more were seen from both ends.
+Trees left the row at once, and tests pass such a relay, so nothing more could be learned within the minute. We left the ranking as it is. Only a test packet that looks like a reply could tell them apart.
+
+**Overload** ([SU5](bugs/SU5-overloaded-mesh-lists-honest-suspects.md)). We played 300 hosts, 14 times slower than the reference, with 20 authorities and 12 droppers of half the votes, for 46 s.
+
+| Hosts listed, all for tests that they failed while overloaded | Before | Once the tested relay's overload excuses lost messages |
+| --- | --- | --- |
+| Seed 16 | 5, of which 3 repeated | 0 |
+| Seed 77 | 2, seen once | 0 |
+
+Neither build listed a host for the votes that were dropped, and so a host that is short of time now says that its list may lack suspects.
+After the real hour we let any host of the path make that excuse, since a tester that was overloaded by turns confirmed a relay in the simulator. The two plays were not repeated with that, nor was the play of 800 hosts.
+
+**Wrong guesses.** That overloaded relays had shed the test packets: they shed none, and the echoes waited at the host beyond. And that starving 30 real hosts would show it again.
+Two runs of 7 and 8 minutes on the old build listed nobody, and neither did two with the fixes. So those say nothing of the fix. The hour's hosts, which were older, showed it in two spells.
+
+**The console's tests** once ran for 22 minutes under the race detector. We could not repeat that. On about half a core they ended within ten minutes, and two failed on a wait of one minute.
+But five waits had no end: for Chromium to start, for it to close, for a host's loop, and two for a round that is quick enough. Each now has one, and a browser is killed after four minutes.
+`TestAHostBehindADropperSaysThatItHearsNothing` failed once by chance. In 4 of 8 tries the leaf copied tallies from the dropper, and so heard something. The dropper now serves none, and it heard nothing in 12 of 12.
