@@ -18,4 +18,6 @@ At d3151040, seed 730130598 was refused like the second, in one of 40,000 schedu
 - **Fix.** A host doubts only the ids that were named, up to 256 (`history/unvouched.go`). Built into d3151040, that mends this seed and the second.
 - **Left.** The names are in memory, so a restart widens the doubt again. On disk they could miss a doubt that the last release had added meanwhile. The first and third seeds are not traced.
 
+Version 7 had two more in 40,000 schedules, which were not traced. In seed 40028346 a voter with a new disk was still catching up after 8 s, in an electorate of two. In 40033240, six manifests and a blackout came within 5 s, and the electorate was still handing over 6 s later.
+
 **Tests.** `TestPrunedIDThatOneHostNamesCastsNoDoubtOnOthers`. Changes to the simulator have turned all four seeds aside, so no test shows what is left.

@@ -1060,3 +1060,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [UP1](UP1-new-gateway-is-unsure-for-30-s.md) | A gateway that started with its mesh was unsure for 30 s | fixed |
 | [UP2](UP2-ansible-loses-output-in-a-stall.md) | Playbooks trusted output that Ansible can lose | fixed |
 | [MU1](MU1-gap-is-written-before-an-undated-message.md) | A restart turned a waiting message into a gap | fixed |
+| [LS1](LS1-rounds-are-late-half-a-minute-after-a-split.md) | On the thinnest links, rounds are late from half a minute after a long split | open |
