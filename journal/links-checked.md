@@ -55,3 +55,4 @@ Ten hosts form a ring with one chord, on 528 kbit/s, since `plan` refuses 512. A
 On the second seed a round then took 4.6 s, and they were in time again after about 20 s. On the first they took 1.1 to 2.8 s until the run ended. No tally was wrong or lost.
 
 The same moment in both runs points to the hosts, and not to the machine. It looks like a burst that fills the links. We did not find its source, and no play shows it, so it has no test.
+After a split of 190 s, one run missed none of 116 owed rounds. Nor did one of a later build, whose hosts ask their peers for fewer open rounds. So that change may or may not cure it.
