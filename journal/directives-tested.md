@@ -30,3 +30,31 @@ No gateway closed against a stand-down, a hold by name, a lockout or a sag.
 
 - Each dispatcher's host carries a gateway's word by itself, so a close by name is followed by one or two more rounds. A command just then waited for 4 to 6 s.
 - Only a dispatcher's host shows a stand-down in `status`. A substation has it in its gateway's log and health.
+
+## A third test
+
+Another model-run tester who wrote none of it had 80 minutes and two cores. Its grid had four substations, two with DNP3 and two with Modbus, each with a reserve. Two had a second gateway as the same agent. Breakers lagged by up to 8 s, stuck and refused.
+The programs were built with a `time.Now` that a file shifts, so real processes had wrong clocks for the first time.
+
+**Time.** These minutes are estimates. The other 20 went to setting up, to waiting for runs and to this page. The soaks ran side by side, and mostly unwatched.
+
+| Feature | Reading, stories and fixes | Its own soaks | Found, and fixed |
+| --- | --- | --- | --- |
+| Stand down | 20 min | 48 min | [GA9](bugs/GA9-dispatchers-trip-holds-up-a-sags.md), [GA14](bugs/GA14-orders-from-clocks-that-ran-ahead-come-back.md), [GA15](bugs/GA15-desk-does-not-see-its-clock-set.md) |
+| `--except` | 17 min | 48 min | GA9, [GA11](bugs/GA11-restore-except-closes-that-feeder-first.md), [GA12](bugs/GA12-six-wrong-words-on-directives.md) |
+| `open`, `close` | 21 min | 48 min | GA9, [GA10](bugs/GA10-standby-says-that-a-transfer-may-go-on.md), [GA13](bugs/GA13-standby-hides-the-end-of-an-opening.md), GA14 |
+| `init --run`, `orders` | 2 min | | None. Ready in 1.0 to 1.4 s, also after a kill. An order came again after `retry` and after a kill of both, and an expired one came as `missed` |
+
+So the three testers have spent about 175 minutes on the three features. Nobody has spent a whole hour on one, unless the soaks count. The last new fault came in the last soak.
+
+| Run | Result |
+| --- | --- |
+| Eight soaks, 173 minutes in all: 1,500 commands of two dispatchers, 290 faults, 90 sags, and 2,113 commands that a breaker accepted | No close against a stand-down, an opening by name, a lockout or a sag, and no trip of a spared feeder. `close` exited with 0 too soon three times: see GA10. Orders that the voters held led to GA15. Only the last soak, of 7 minutes, had all fixes |
+| The same judge's other alarms | Two sags' trips came 15 and 24 s late, while their gateway or its host was paused. Three trips were of an order that was saved as its host was killed |
+| That judge on a build with three planted bugs | It saw one. It was mended, saw all three, and judged every soak again |
+| The gateway's seeded test of directives, after its last fix: 10,000 from 625960000 | None fails. Nor did 1,700 on earlier builds |
+| The desk's, after its last fix: 10,000 from 710500000 | None fails. Nor did 12,800 on earlier builds |
+| The desk's on two other builds: 500 and 2,200 | 11 fail by a first try at GA12, which refused too much. One fails by GA15 |
+| The gateway's two tests of rotations and that of sags, 150 each, and the desk's shifts, 300, all from 434160000 | None fails |
+
+**Seen, and left.** After another authority's resume, a gateway refuses the trips of an order from before it, as it should. That order's host then lists sound feeders as `failed to open`, with the true reason, until they have worked or are acknowledged.
