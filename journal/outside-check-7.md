@@ -136,3 +136,14 @@ No check was dropped or loosened. The changes come to 33 KB, so they are not kep
 - Gateways, dispatchers, upgrades, forced handovers, branches and wrong clocks.
 - More than 25 hosts, so neither regions nor the brief's three failures at scale.
 - Links with long delays, in any of the random runs.
+
+## Fresh schedules
+
+The first 62,500, from seed 40000000, ran on a build from before the last fixes. Seven broke a check. None convicted an honest host, or gave a wrong tally.
+
+| Seed | What happened | Whose |
+| --- | --- | --- |
+| 40036373 | Two queued messages became a gap | fixed: [MU1](bugs/MU1-gap-is-written-before-an-undated-message.md) |
+| 40028346, 40033240 | A healthy quorum refused a round after many faults | listed: [EL6](bugs/EL6-rounds-refused-after-many-faults.md) |
+| 40052970 | A failed slot had no outcome 17 s into the calm. It was still being ceded through five terms in turn | fits [PS4](bugs/PS4-queue-of-manifests-delays-rounds.md) |
+| 40000334, 40031834, 40036580 | A relay that never signs sent unsigned frames, or too few parcels, in the one second that the check looks at | In the first, its debt had just fallen low enough for one more burst, and none came in the next 9 s. The check is unchanged |
