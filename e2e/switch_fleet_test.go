@@ -29,7 +29,7 @@ func buildRelease(t testing.TB, name, protocol string, flags ...string) build {
 	t.Helper()
 	const internal = "github.com/quarantine-mesh/qmesh/internal"
 	b := build{name, filepath.Join(t.TempDir(), "qmesh"), 5}
-	link := fmt.Sprintf("-ldflags=-s -w -X %s/release.version=%s -X %[1]s/daemon/link.protocol=%[3]s", internal, name, protocol)
+	link := fmt.Sprintf("-ldflags=-s -w -X %s/daemon/release.version=%s -X %[1]s/daemon/link.protocol=%[3]s", internal, name, protocol)
 	args := append(append([]string{"build", "-C", harness.Root(), link, "-o", b.binary}, flags...), "./cmd/qmesh")
 	if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
