@@ -1061,3 +1061,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [UP2](UP2-ansible-loses-output-in-a-stall.md) | Playbooks trusted output that Ansible can lose | fixed |
 | [MU1](MU1-gap-is-written-before-an-undated-message.md) | A restart turned a waiting message into a gap | fixed |
 | [LS1](LS1-rounds-are-late-half-a-minute-after-a-split.md) | On the thinnest links, rounds are late from half a minute after a long split | open |
+| [CT9](CT9-console-tests-hang-after-a-stall.md) | The console's tests hung when a stall restarted a host | fixed |

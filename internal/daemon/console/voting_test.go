@@ -43,15 +43,19 @@ func TestAHostBehindADropperSaysThatItHearsNothing(t *testing.T) {
 	main := &body.Authorities[0]
 	main.Openers, main.Proposers, main.Period = []manifest.HostID{2}, []manifest.AgentID{2}, time.Second
 	mesh, page := watched(t, body, "a", "b", "c", "d")
-	options, ended, drop := mesh.Options("e"), make(chan error), make(chan func(), 1)
-	options.Build = func(env *core.Env, post func(func())) *node.Node {
+	options, ended, drop := mesh.Options("e"), make(chan error), make(chan struct{})
+	options.Build = func(env *core.Env, post func(func())) *node.Node { // A stall makes the host build another.
 		f := intruder.Enter(env, func(intruder.Act) {})
-		drop <- func() {
-			post(func() {
-				tooltest.Must(0, f.Start(intruder.Attack{Do: "drop-relay", Share: 1}))
-				env.Ports[core.PortHistory] = func(core.Packet) {} // Or the leaf may happen to copy its tallies, and so hear something.
-			})
-		}
+		go func() {
+			select {
+			case <-t.Context().Done():
+			case <-drop:
+				post(func() {
+					tooltest.Must(0, f.Start(intruder.Attack{Do: "drop-relay", Share: 1}))
+					env.Ports[core.PortHistory] = func(core.Packet) {} // Or the leaf may happen to copy its tallies, and so hear something.
+				})
+			}
+		}()
 		return f.Node
 	}
 	go func() { ended <- host.Run(t.Context(), options) }()
@@ -72,7 +76,7 @@ func TestAHostBehindADropperSaysThatItHearsNothing(t *testing.T) {
 		}
 	})
 	hosttest.Eventually(t, "rounds to become a habit", func() bool { return proposed.Load() > 20 })
-	(<-drop)()
+	close(drop)
 	time.Sleep(20 * time.Second)
 	page.Await("#ready", "hears nothing")
 	page.Await("#voting", "may have stopped")

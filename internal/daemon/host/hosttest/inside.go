@@ -5,6 +5,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"runtime/pprof"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,34 +125,63 @@ func (m *Mesh) build(env *core.Env, post func(func())) *node.Node {
 	env.Rand = m.seeds.Next(env.Self)
 	n := node.New(env)
 	env.Started.Watch(func() {
-		m.loops.Store(env.Self, func(f func(*node.Node)) { post(func() { f(n) }) })
+		m.loops.Store(env.Self, &life{n, post})
 	})
 	return n
 }
 
-// Do runs f on a running host's loop, and waits for it.
+// life is one incarnation of a host.
+type life struct {
+	node *node.Node
+	post func(func())
+}
+
+// Do runs f on a running host's loop, and waits for it. A stall can end that incarnation first, and the next then runs it.
 func (m *Mesh) Do(name string, f func(*node.Node)) {
 	m.t.Helper()
 	id, _ := m.Chain.Latest().HostByName(name)
-	var do any
-	Eventually(m.t, "host "+name+" to start", func() (started bool) {
-		do, started = m.loops.Load(id)
-		return started
-	})
 	done := make(chan struct{})
-	do.(func(func(*node.Node)))(func(n *node.Node) {
-		defer close(done)
-		f(n)
-	})
-	var limit <-chan time.Time
-	if !m.fake {
-		limit = time.After(Patience(m.t))
+	var asked *life
+	ask := func() bool {
+		held, _ := m.loops.Load(id)
+		if running, started := held.(*life); started && running != asked && !isClosed(done) {
+			asked = running
+			running.post(func() {
+				defer close(done)
+				f(running.node)
+			})
+		}
+		return asked != nil
 	}
+	Eventually(m.t, "host "+name+" to start", ask)
+	if m.fake {
+		<-done
+		return
+	}
+	for limit := time.After(Patience(m.t)); ; ask() {
+		select {
+		case <-done:
+			return
+		case <-limit:
+			m.t.Fatalf("the loop of host %s hangs, or has ended:\n%s", name, stacks())
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+func isClosed(done chan struct{}) bool {
 	select {
 	case <-done:
-	case <-limit:
-		m.t.Fatalf("the loop of host %s hangs, or has ended", name)
+		return true
+	default:
+		return false
 	}
+}
+
+func stacks() string {
+	var all strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&all, 1) // A builder takes all.
+	return all.String()
 }
 
 // AwaitReady waits until each host has caught up, and may vote.
