@@ -57,4 +57,4 @@ So the three testers have spent about 175 minutes on the three features. Nobody 
 | The desk's on two other builds: 500 and 2,200 | 11 fail by a first try at GA12, which refused too much. One fails by GA15 |
 | The gateway's two tests of rotations and that of sags, 150 each, and the desk's shifts, 300, all from 434160000 | None fails |
 
-**Seen, and left.** After another authority's resume, a gateway refuses the trips of an order from before it, as it should. That order's host then lists sound feeders as `failed to open`, with the true reason, until they have worked or are acknowledged.
+It left two finds, which are now fixed: [GA17](bugs/GA17-close-is-done-before-a-repeated-trip-shows.md) and [GA18](bugs/GA18-sound-feeders-fail-after-another-resume.md).

@@ -112,7 +112,6 @@ func (g *Gateway) enterDirective(o *verify.Outcome) bool {
 	}
 	before, now := f.Clone(), g.clocks()
 	f.Add(d, now.Latest)
-	f.noteKnown(d.Slot, d.After)
 	if f.ledger.AddDirective(d); d.Switches() && !g.mesh.onlyVotesIn(o.Authority) {
 		g.newNamed = append(g.newNamed, savedDirective{d, o})
 	}
@@ -175,6 +174,7 @@ func (g *Gateway) boards() map[string]report.Board {
 		authority := g.authorities[i]
 		f := g.feeders[authority]
 		b := report.Board{Standing: f.Standing(), Unsure: g.unsure() && !g.sureOf(authority), Closed: g.closedWords(f)}
+		_, b.Resumed = f.Dates(g.clock.Latest())
 		if g.disk.holds(f.changed) && (g.sureOf(authority) || len(b.Down) > 0) {
 			b.Stored = f.Newest.Slot
 		}

@@ -61,6 +61,15 @@ func TestStandDownStopsEveryCloseAndAResumeBringsNoneBack(t *testing.T) {
 	}
 }
 
+func TestGatewayReportsTheDateOfTheLastResume(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.standDown()
+		if b.resume(); !b.board().Resumed.Equal(b.saved[1].Opened) {
+			t.Errorf("it reports %+v", b.board())
+		}
+	})
+}
+
 func TestGatewaysRestoreOnlyWhatTheyHaveShedSinceTheResume(t *testing.T) {
 	onTable(t, dualUse, func(b *bench) {
 		b.shed("trip=1")

@@ -28,8 +28,6 @@ type feeders struct {
 	// refusal is why the table forbids the newest saved step that it does.
 	refusedSlot uint64
 	refusal     error
-	// outlived is the highest slot that a dispatcher knew in an earlier one. So that one was saved while all clocks ran ahead.
-	outlived uint64
 	// unread is set until the earlier steps have been read, if the gateway only votes in the authority.
 	unread atomic.Bool
 }

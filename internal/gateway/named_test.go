@@ -208,3 +208,67 @@ func TestGatewayTellsOfASwitchingByNameThoughAStepHasFollowed(t *testing.T) {
 		})
 	})
 }
+
+func TestCloseByNameIsNotDoneWhileASecondTripMayYetShowThoughACrewHasClosed(t *testing.T) {
+	repeated := func(b *bench) { b.byName(step.Open); time.Sleep(7 * second) }
+	closer := func(b *bench, _ *site) *site { return b.site }
+	for name, c := range map[string]struct {
+		trips    func(*bench)
+		reporter func(b *bench, twin *site) *site
+	}{
+		"a repeat":   {repeated, closer},
+		"two orders": {func(b *bench) { b.rotate(ours); time.Sleep(second / 2); b.byName(step.Open); time.Sleep(second / 2) }, closer},
+		"a standby":  {repeated, func(_ *bench, twin *site) *site { return twin }},
+		"a takeover": {repeated, func(b *bench, twin *site) *site { b.stop(); time.Sleep(second); return twin }},
+		"a restart":  {repeated, func(b *bench, twin *site) *site { twin.stop(); b.restart(second); return b.site }},
+	} {
+		for _, shows := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " shows: ", shows), func(t *testing.T) {
+				onTable(t, dualUse, func(b *bench) {
+					twin := b.addSite(stationTables + dualUse)
+					time.Sleep(time.Minute)
+					b.with(func() { b.stuck = true })
+					if c.trips(b); len(b.sent()) < 2 {
+						t.Fatalf("it has sent %q", b.sent())
+					}
+					b.set("position", 1)
+					time.Sleep(second)
+					b.set("position", 0)
+					s := c.reporter(b, twin)
+					b.byName(step.Close)
+					done := func() (is bool) {
+						s.g.locked(func() { is = s.g.report().Breakers[0].Order.Stage == report.Done })
+						return is
+					}
+					if time.Sleep(4 * second); done() {
+						t.Fatal("it is done, and the breaker may be about to open")
+					}
+					if shows {
+						b.set("position", 1)
+					}
+					if time.Sleep(7 * second); done() == shows {
+						t.Errorf("done is %v", shows)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestCloseByNameAfterOneTripThatHasShownIsDoneAtOnce(t *testing.T) {
+	onTable(t, dualUse, func(b *bench) {
+		twin := b.addSite(stationTables + dualUse)
+		time.Sleep(time.Minute)
+		b.byName(step.Open)
+		b.want(second, "trip=1", "")
+		b.byName(step.Close)
+		b.want(second, "shut=1", "")
+		for _, s := range []*site{b.site, twin} {
+			s.g.locked(func() {
+				if part := s.g.report().Breakers[0].Order; part.Stage != report.Done {
+					t.Errorf("%s reports %+v", s.name, part)
+				}
+			})
+		}
+	})
+}

@@ -221,11 +221,12 @@ func (g *Gateway) voidFarOrders(o *order) {
 	if !now.InForce(&o.Order) || !o.Opened.After(g.clock.Began()) {
 		return
 	}
-	proved := false // What is dated later than one such order of its authority is no truer.
+	proved := false // What is dated later than one such order of its authority is no truer, unless a late tally and a slow clock can explain that one.
 	for _, far := range g.state.Orders {
 		ahead := far.Opened.Sub(now.Latest) > tally.ClockAllowance && o.Seen.Sub(far.Seen) > justNow
-		proved = proved || (ahead && o.Authority == far.Authority && o.Slot > far.Previous)
-		if !far.Void && ahead && (proved || o.Authority != far.Authority) {
+		unaware := o.Authority == far.Authority && o.Slot > far.Previous
+		proved = proved || (ahead && unaware && far.Opened.Sub(now.Latest) > time.Minute)
+		if !far.Void && ahead && (unaware || o.Authority != far.Authority || proved) {
 			if far.Void = true; far.Step && g.hasTable(far.Authority) {
 				g.feeders[far.Authority].ledger.DropFrom(far.Slot)
 			}

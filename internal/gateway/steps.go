@@ -57,7 +57,6 @@ func (g *Gateway) enterSteps() {
 	for _, s := range g.newSteps {
 		f := g.feeders[s.outcome.Authority]
 		f.ledger.Add(f.table, s.Motion)
-		f.noteKnown(s.Slot, s.After)
 	}
 	for _, s := range g.newSteps {
 		g.enterStep(s)
@@ -70,17 +69,15 @@ func (g *Gateway) enterSteps() {
 	}
 }
 
-// noteKnown takes the slot of a step or directive, and the newest that its proposer knew.
-func (f *feeders) noteKnown(slot, after uint64) {
-	if after > slot {
-		f.outlived = max(f.outlived, after)
-	}
-}
-
 // voidOutlived is voidFarOrders by a dispatcher's word, which also serves after a restart. Such steps then come again, and a voter would hold all others until their date.
+// That word may be false, and this clock slow. So it reaches only the steps and directives that it outranks, and no order by a question.
 func (g *Gateway) voidOutlived() {
+	outlived := map[*feeders][]uint64{}
+	for _, f := range g.feeders {
+		outlived[f] = append(f.ledger.Outlived(), f.Outlived...)
+	}
 	for _, far := range g.state.Orders {
-		if f := g.feeders[far.Authority]; f != nil && (far.Void || far.Slot <= f.outlived) && far.Opened.Sub(g.clock.Latest()) > tally.ClockAllowance {
+		if f := g.feeders[far.Authority]; f != nil && (far.Void || slices.Contains(outlived[f], far.Slot)) && far.Opened.Sub(g.clock.Latest()) > tally.ClockAllowance {
 			if far.Void = true; far.Step {
 				f.ledger.DropFrom(far.Slot)
 			}

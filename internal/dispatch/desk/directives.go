@@ -130,14 +130,24 @@ func (d *Desk) down() bool { return d.Board.StandsDown() }
 // halted reports whether a stand-down has ended the standing order.
 func (d *Desk) halted(now time.Time) bool { return d.Board.Halts(d.Standing.Began(), now) }
 
-// standsDown reports whether the gateway that closes a feeder says so, for any authority.
-func (d *Desk) standsDown(at int) bool {
+// haltedAt reports whether the gateway that closes a feeder takes no further step of an order, by its word on any authority.
+func (d *Desk) haltedAt(at int, began time.Time) bool {
 	for _, b := range d.told[d.Table.Gateways(at)[0]].boards {
-		if len(b.Down) > 0 {
+		if len(b.Down) > 0 || began.Before(b.Resumed) {
 			return true
 		}
 	}
 	return false
+}
+
+// resumedElsewhere names the gateways at which another authority's stand-down has ended the standing order.
+func (d *Desk) resumedElsewhere(now time.Time) []string {
+	if d.Standing.Order.KW == 0 || !d.live(now) || d.halted(now) {
+		return nil
+	}
+	return slices.DeleteFunc(d.Table.AllGateways(), func(gateway string) bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Values(d.told[gateway].boards)), func(b report.Board) bool { return d.Standing.Began().Before(b.Resumed) })
+	})
 }
 
 func (d *Desk) recap() *step.Directive {
@@ -286,6 +296,9 @@ func (d *Desk) showDirectives(v *qmeshv1.SheddingView, now time.Time) {
 		}
 	}
 	lines = append(lines, d.downElsewhere(now)...)
+	if gateways := d.resumedElsewhere(now); len(gateways) > 0 {
+		lines = append(lines, "another authority's stand-down has ended the order at these gateways, so give it again: "+list(gateways))
+	}
 	if gateways := d.whose(now, unsure); len(gateways) > 0 {
 		lines = append(lines, "these gateways cannot tell whether they stand down, and close nothing. If that lasts and none should, run `qmesh resume`: "+list(gateways))
 	}

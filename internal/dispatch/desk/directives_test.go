@@ -29,6 +29,7 @@ func (w *world) boardOf(g *gateway) map[string]report.Board {
 		}
 	}
 	b := report.Board{Standing: g.board.Standing(), Stored: g.board.Newest.Slot}
+	_, b.Resumed = g.board.Dates(w.now)
 	for at, breaker := range w.breakers {
 		if slot := b.Opened[at]; slot > 0 && w.gateways[at/perGateway] == g && breaker.Position == report.Closed && !breaker.isOpen() {
 			word := step.ClosedWord(at, slot)
@@ -104,6 +105,42 @@ func TestStandDownEndsARotationAtEveryHostAndAResumeDoesNotBringItBack(t *testin
 	w.run(time.Minute)
 	w.wantOff("")
 	w.wantView(0, 0, 0)
+}
+
+func TestAnotherAuthoritysResumeMakesNoSoundFeederReadAsFailed(t *testing.T) {
+	for name, want := range map[string]struct {
+		late   bool
+		failed int
+	}{"it is known": {false, 0}, "it crosses the step": {true, 1}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 100, tens(6)...)
+			w.order(0, 20, time.Minute)
+			w.run(10 * time.Second)
+			resumed := w.now
+			w.breakers[2].stuck = true // Its gateway refuses the trip.
+			w.gateways[1].lie = func(r *report.Report) {
+				if !want.late || w.breakers[2].Order != nil {
+					r.Boards["south"] = report.Board{Resumed: resumed}
+				}
+			}
+			w.report()
+			w.run(80 * time.Second)
+			w.wantConcern(0, "another authority's stand-down has ended the order at these gateways, so give it again: g1")
+			v := w.view(0)
+			failed := slices.DeleteFunc(v.GetFeeders(), func(f *qmeshv1.FeederView) bool { return f.GetState() != qmeshv1.FeederView_STATE_FAILED_TO_OPEN })
+			if len(failed) != want.failed || v.GetOffMw() != 20 {
+				t.Errorf("%v MW are off, and these have failed: %v", v.GetOffMw(), failed)
+			}
+			w.breakers[2].stuck = false
+			w.order(0, 0, 0)
+			if w.run(2 * time.Minute); len(w.view(0).GetReminders()) > 0 {
+				t.Errorf("it reminds of %q", w.view(0).GetReminders())
+			}
+			w.order(0, 60, 0)
+			w.run(time.Minute)
+			w.wantView(0, 60, 60)
+		})
+	}
 }
 
 func TestOrderInAStandDownTakesOnlyItsFirstStepAndClosesNothing(t *testing.T) {

@@ -123,7 +123,7 @@ func (p *planner) rested(rest time.Duration) []*feeder {
 		if f.turn.Failed != "" {
 			rest = max(rest, retryAfter)
 		}
-		return f.fit && !p.standsDown(f.at) && (f.watchOnly || !p.asDrill) && !p.yielded() && !f.turn.overruled(p.began) && (over.Before(p.began) || p.now.Sub(over) >= rest)
+		return f.fit && !p.haltedAt(f.at, p.began) && (f.watchOnly || !p.asDrill) && !p.yielded() && !f.turn.overruled(p.began) && (over.Before(p.began) || p.now.Sub(over) >= rest)
 	})
 }
 

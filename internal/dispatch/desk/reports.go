@@ -370,7 +370,7 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 		if !s.closer {
 			why = cmp.Or(s.refused, "it still reads closed, and "+d.whySilent(at, now))
 		}
-		if o.Slot == t.Slot && o.Wants == report.Open && s.closer && t.Failed == "" && !d.halted(now) && !d.standsDown(at) {
+		if o.Slot == t.Slot && o.Wants == report.Open && s.closer && t.Failed == "" && !d.halted(now) && !d.haltedAt(at, d.Standing.Began()) {
 			t.Stuck = why
 		}
 		if s.unloadedBy(o) && s.at.Sub(t.Tripped) < confirmWithin {

@@ -91,6 +91,8 @@ type Board struct {
 	Stored uint64 `json:"stored,omitempty"`
 	// Unsure is set while it may lack some, and so closes nothing.
 	Unsure bool `json:"unsure,omitempty"`
+	// Resumed is the date of the last resume. The gateway takes no further step of an order from before it, in any authority.
+	Resumed time.Time `json:"resumed,omitzero"`
 	// Closed holds its word on each of its own breakers that was opened by name, and is closed again.
 	Closed []*step.Word `json:"closed,omitempty"`
 }

@@ -145,6 +145,8 @@ type Board struct {
 	// Latest holds the slots of the last directives, and Outlived those that were saved while all clocks ran ahead. A restart gives them again.
 	Latest   []uint64 `json:"latest,omitempty"`
 	Outlived []uint64 `json:"outlived,omitempty"`
+	// Spent is the slot of the last directive that has outranked such ones, or has found none. What came since has truly followed it.
+	Spent uint64 `json:"spent,omitempty"`
 }
 
 // Add takes a saved directive that Switch has won and a table allows, expired or not, any number of times.
@@ -154,8 +156,11 @@ func (b *Board) Add(d *Directive, now time.Time) {
 		return
 	case ahead > farAhead && d.Do != StandDown && d.Do != Spare && d.Do != Open: // It would end what has yet to be given.
 		return
-	case ahead.Abs() <= farAhead && b.Ahead(d.Opened) > 0 && d.After >= b.Newest.Slot: // Under a slow clock an old one seems to come in its time.
+	case ahead.Abs() <= farAhead && b.Ahead(d.Opened) > 0 && d.After >= b.Newest.Slot && d.Slot > b.Spent: // Under a slow clock an old one seems to come in its time.
 		b.rewind(d)
+	}
+	if d.After > d.Slot && b.Ahead(d.Opened) == 0 {
+		b.Spent = max(b.Spent, d.Slot)
 	}
 	b.Latest = highest(b.Latest, d.Slot)
 	for _, w := range d.Words {

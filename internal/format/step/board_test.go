@@ -95,6 +95,26 @@ func TestOldResumeThatIsReadAgainUnderASlowClockEndsNoLaterStandDown(t *testing.
 	}
 }
 
+func TestWordOnClocksThatRanAheadOutranksNoLaterStandDownWhenItIsReadAgainUnderASlowClock(t *testing.T) {
+	for name, far := range map[string][]*step.Directive{"a false one": nil, "a true one": {down(9000, "ann")}} {
+		var b step.Board
+		word := up(10, "ann", 9000)
+		word.After = 9000
+		all := append(far, word, down(600, "ann"))
+		for _, d := range all {
+			b.Add(d, d.Opened)
+		}
+		for _, now := range []time.Time{word.Opened, dawn.Add(700 * time.Second)} {
+			for _, d := range all {
+				b.Add(d, now)
+			}
+			if !b.StandsDown() {
+				t.Errorf("%s: at %v the board is %+v", name, now, b)
+			}
+		}
+	}
+}
+
 func TestDirectiveHasOneSpellingAndOnlyItsOwnKeys(t *testing.T) {
 	for body, sound := range map[string]bool{
 		`{"do":"stand down"}`: true, `{"do":"resume","through":3}`: true, `{"do":"recap"}`: true, `{"do":"open","feeders":[3]}`: true, `{"do":"spare","feeders":[1,3]}`: true,

@@ -74,6 +74,27 @@ func (l *Ledger) highest() *Motion {
 	return highest
 }
 
+// Outlived returns the slots of the steps that were saved while all clocks ran ahead, by the last step that knew one in a later slot.
+// Its proposer may lie, but a step that has truly followed it knew it in turn.
+func (l *Ledger) Outlived() (slots []uint64) {
+	word := &Motion{}
+	for _, m := range l.steps {
+		if m.After > m.Slot {
+			word = m
+		}
+	}
+	after := word.After
+	for _, m := range slices.Backward(l.steps) {
+		if m.Slot == after && m.Opened.Sub(word.Opened) > farAhead {
+			slots, after = append(slots, m.Slot), m.After
+		}
+	}
+	if after >= word.Slot {
+		return nil
+	}
+	return slots
+}
+
 // DropFrom forgets the steps from a slot on, which were saved while all clocks ran ahead.
 func (l *Ledger) DropFrom(slot uint64) {
 	l.steps = slices.DeleteFunc(l.steps, func(m *Motion) bool { return m.Slot >= slot })

@@ -225,6 +225,7 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 		o.armed.sent = v.Now
 	}
 	o.moving = &move{to: t.To, lowers: c.Closes, left: o.left, ended: v.Now}
+	t.doubled, o.last = o.last.to == t.To && v.Now.Sub(o.last.ended) < BlindFor, *o.moving
 	if c.Closes {
 		o.closed = v.Now
 		o.spend(t, v)

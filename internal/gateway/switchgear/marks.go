@@ -28,8 +28,10 @@ func (m Marks) Stop(lock *Lock, t *Task) {
 // Dispatched reports whether an order is a dispatcher's step or directive, and so goes by the feeder table alone.
 func (o *Order) Dispatched() bool { return o.Step || o.Directive }
 
-// mayYetShow allows for a contact that is slower than the file says.
-func (t *Task) mayYetShow(v View) bool { return t.Stage == Sent && v.Now.Sub(t.sent) < BlindFor }
+// mayYetShow allows for a contact that is slower than the file says, and for a device that queues its commands.
+func (t *Task) mayYetShow(v View) bool {
+	return (t.Stage == Sent || t.doubled) && v.Now.Sub(t.sent) < BlindFor
+}
 
 // mayBeUndone reports whether a task is a directive's, and an earlier command the other way may yet show. A load transfer goes on once it is done.
 func (o *Output) mayBeUndone(t *Task, v View) bool {
@@ -44,7 +46,8 @@ func (t *Task) othersMayYetShow(later *Task, v View) bool {
 	if !v.Standby {
 		until = v.Since
 	}
-	unseen := t.Stage != Done && !t.elsewhere() && !t.Refused && (v.Standby || old(t, v))
+	mayBeRepeated := t.Kind == Shed && !t.prompt
+	unseen := (t.Stage != Done || mayBeRepeated) && !t.elsewhere() && !t.Refused && (v.Standby || old(t, v))
 	return unseen && v.Now.Sub(until) < BlindFor && v.Latest.Sub(t.Expires) < BlindFor
 }
 

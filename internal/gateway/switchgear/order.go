@@ -181,6 +181,9 @@ type Task struct {
 	waits bool
 	// raised is set once the output has read higher than it asks for, and met once it has read as asked.
 	raised, met bool
+	// doubled is set if its last command closely followed another the same way, so that the contact may have shown only the first.
+	// prompt is set if it was seen to be done before any process could have repeated it.
+	doubled, prompt bool
 }
 
 func (t *Task) elsewhere() bool    { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }

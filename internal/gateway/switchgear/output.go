@@ -118,6 +118,8 @@ type Output struct {
 	left, closed time.Time
 	// moving is nil once the readings have caught up with the commands.
 	moving *move
+	// last is the last such command, whatever they show.
+	last move
 	// arrival is the reading that first showed a breaker's last command.
 	arrival Reading
 	// low is when it last read Rest.
@@ -256,7 +258,7 @@ func (o *Output) Observe(v View) {
 		t.raised = t.raised || (r.Known && r.Level > t.To)
 		t.met = t.met || (o.presumed(t, r) && o.command == nil)
 		if o.shows(t, r) && o.proves(t, v) {
-			t.Stage, t.Trouble = Done, ""
+			t.Stage, t.Trouble, t.prompt = Done, "", v.Now.Sub(v.OpenedAt(t.Order)) < o.Within
 		} else if t.Stage == Due && !o.overtaken(t) {
 			o.bar(t, v)
 		}
