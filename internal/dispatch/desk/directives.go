@@ -44,7 +44,8 @@ func (d *Desk) noteBoards(from string, r *report.Report, now time.Time) {
 	if b, obeys := boards[d.Table.Authority]; obeys {
 		standby := slices.ContainsFunc(r.Breakers, func(its report.Breaker) bool { return its.Standby })
 		if b.Closed = d.believed(from, b.Closed); standby && len(b.Closed) == 0 { // It gives no word, and may run as the same agent as the closer.
-			b.Closed = d.told[from].boards[d.Table.Authority].Closed
+			carried := func(w *step.Word) bool { return d.Board.SeenClosed(w.Feeders[0], w.Slot) }
+			b.Closed = slices.DeleteFunc(slices.Clone(d.told[from].boards[d.Table.Authority].Closed), carried)
 		}
 		boards[d.Table.Authority] = b
 	}

@@ -157,6 +157,18 @@ func TestStandbyOfTheSameAgentDoesNotHideItsClosersWord(t *testing.T) {
 	}
 }
 
+func TestWordOfAGatewayThatStandsByForAnotherBreakerIsNotCarriedForEver(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.breakers[1].Standby = true
+	w.wantByName(openIt, 0, true, "")
+	w.wantByName(closeIt, 0, true, "")
+	w.run(time.Minute)
+	saved := len(w.directed)
+	if w.run(5 * time.Minute); len(w.directed) > saved {
+		t.Errorf("%d more directives are saved", len(w.directed)-saved)
+	}
+}
+
 func TestSwitchingByNameIsNotDoneWhileALaterOneBehindAStepMayUndoIt(t *testing.T) {
 	for slots, done := range map[int]bool{1: false, -1: true} {
 		w := newWorld(t, 100, tens(2)...)
