@@ -32,7 +32,7 @@ A cursor would have to list more, and version 6 refuses one that does, so a way 
 It also counts one slot once for each follower. So a starved wide run can break `followed-once` even without this bug.
 
 **In CI.** It broke `check-wide-1` in two of three full runs. In the second, at a load of 440, slots of the squatter's authority were seven minutes old when followers got their gaps, and half of the checks of `overdue-ends` missed their time.
-That step now runs before the others, with its seed, load and checks unchanged. So CI no longer tries it on starved hosts.
+That step now runs before most others, with its seed, load and checks unchanged. So CI no longer tries it on starved hosts.
 
 **Tests.** `TestFollowerThatIsGivenEachLongOverdueFailureGetsNoError` is expected to fail. `TestGapForLongOverdueFailuresHidesNoOutcome` passes.
 
