@@ -58,3 +58,9 @@ So the three testers have spent about 175 minutes on the three features. Nobody 
 | The gateway's two tests of rotations and that of sags, 150 each, and the desk's shifts, 300, all from 434160000 | None fails |
 
 It left two finds, which are now fixed: [GA17](bugs/GA17-close-is-done-before-a-repeated-trip-shows.md) and [GA18](bugs/GA18-sound-feeders-fail-after-another-resume.md).
+
+## A second reading of those fixes
+
+A model-run reader who wrote none of GA9 to GA15 read them, and used the benches only. GA14's fix was unsafe: see [GA16](bugs/GA16-slow-clock-voids-true-orders.md). GA13's had rounds carry an old word for good.
+
+After the last fix, the gateway's and the desk's seeded tests of directives each passed 20 seeds from 99012513. The machine had no time for more, and a run of the gateway's whole package was cut off after 330 s with no result.
