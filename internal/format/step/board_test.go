@@ -2,6 +2,7 @@ package step_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,7 +101,7 @@ func TestWordOnClocksThatRanAheadOutranksNoLaterStandDownWhenItIsReadAgainUnderA
 		var b step.Board
 		word := up(10, "ann", 9000)
 		word.After = 9000
-		all := append(far, word, down(600, "ann"))
+		all := slices.Concat(far, []*step.Directive{word, down(600, "ann")})
 		for _, d := range all {
 			b.Add(d, d.Opened)
 		}
