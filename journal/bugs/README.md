@@ -1062,3 +1062,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [MU1](MU1-gap-is-written-before-an-undated-message.md) | A restart turned a waiting message into a gap | fixed |
 | [LS1](LS1-rounds-are-late-half-a-minute-after-a-split.md) | On the thinnest links, rounds are late from half a minute after a long split | open |
 | [CT9](CT9-console-tests-hang-after-a-stall.md) | The console's tests hung when a stall restarted a host | fixed |
+| [GA16](GA16-slow-clock-voids-true-orders.md) | GA14's fix let a slow clock void true sheds, holds and stand-downs | fixed |
+| [GA17](GA17-close-is-done-before-a-repeated-trip-shows.md) | `close` exited with 0 while a slow device still queued a repeated trip | fixed |
+| [GA18](GA18-sound-feeders-fail-after-another-resume.md) | After another authority's resume, sound feeders read `failed to open` | fixed |
+| [HC1](HC1-hidden-claims-spoil-a-retry.md) | Hidden claims can spoil each retry of one proposer | open |
