@@ -56,3 +56,4 @@ On the second seed a round then took 4.6 s, and they were in time again after ab
 
 The same moment in both runs points to the hosts, and not to the machine. It looks like a burst that fills the links. We did not find its source, and no play shows it, so it has no test.
 After a split of 190 s, one run missed none of 116 owed rounds. Nor did one of a later build, whose hosts ask their peers for fewer open rounds. So that change may or may not cure it.
+Three more splits of 600 s, one on the earlier build, missed none of 430: see [LS1](bugs/LS1-rounds-are-late-half-a-minute-after-a-split.md).
