@@ -29,3 +29,5 @@ That real run needs 320 cores, so CI leaves it out. We found no simulated one of
 **After the speed work of version 5,** none of the five attacks missed an owed round at a server's speed. [Slow hosts](../slow-hosts-at-full-size.md) still miss 1 to 13 of 660.
 
 **On 30 played hosts,** two central droppers cost no round where hosts are 3 times slow, and 12 of 49 owed ones at 20 times. With no attack, hosts 24 times slow save all. `TestSlowHostsSaveWhatFastOnesDo` has this as an expected failure, and its control.
+
+Version 7 still misses 27 to 70% of them on hosts that are a little too slow. [The journal](../where-the-time-goes.md) has the runs, and what stands in the way.
