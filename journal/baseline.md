@@ -6,6 +6,17 @@ liar. Later versions are measured against it. [Performance](../docs/performance.
 All runs were on 32-core AMD EPYC virtual machines that did nothing else. Such machines differ in speed by up to 1.7 times, so only rows of one table compare. The baseline and the later commit ran in turn, three times each,
 with no run thrown away. Each used its own lab, whose checker also changed in between. The scenario files did not.
 
+## Against version 7
+
+`versus-cometbft`, on 12 cores. Every run saved all 25 rounds, kept every promise and missed its goals.
+
+| Commit | p50 ms | p99 ms | CPU-ms a round | Most MiB |
+| --- | --- | --- | --- | --- |
+| baseline | 78, 76, 76 | 99, 86, 91 | 1,927, 1,812, 1,833 | 41, 41, 39 |
+| Version 7 | 94, 88, 96 | 119, 98, 111 | 1,890, 1,757, 1,891 | 63, 64, 63 |
+
+**A lone round is a fifth slower than at the baseline,** on the same CPU and half as much memory again. The main job was not compared, since the baseline has no such scenario.
+
 ## Against 141b41d2
 
 `versus-cometbft`, on 12 cores. Every run saved all 25 rounds, kept every promise and missed its goals.

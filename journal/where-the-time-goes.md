@@ -139,7 +139,7 @@ It shows no cost. The gain may be the machine's. The second run without it left 
 | `floor-messages`: p99 | 243, 230, 224 | 230, 237, 230 |
 | CPU over the prototype's | 2.71, 2.97, 2.82 | 2.84, 2.67, 2.73 |
 
-Nothing gained beyond the spread, and `floor-calm` may have lost. The goals of 75 ms, 1.25 times and twice are all missed. [The baseline](baseline.md) was not timed against version 7.
+Nothing gained beyond the spread, and `floor-calm` may have lost. The goals of 75 ms, 1.25 times and twice are all missed. [The baseline](baseline.md#against-version-7) is quicker than either.
 
 ## Earlier: `half-droppers`, at a server's speed
 
