@@ -147,3 +147,18 @@ The first 62,500, from seed 40000000, ran on a build from before the last fixes.
 | 40028346, 40033240 | A healthy quorum refused a round after many faults | listed: [EL6](bugs/EL6-rounds-refused-after-many-faults.md) |
 | 40052970 | A failed slot had no outcome 17 s into the calm. It was still being ceded through five terms in turn | fits [PS4](bugs/PS4-queue-of-manifests-delays-rounds.md) |
 | 40000334, 40031834, 40036580 | A relay that never signs sent unsigned frames, or too few parcels, in the one second that the check looks at | In the first, its debt had just fallen low enough for one more burst, and none came in the next 9 s. The check is unchanged |
+
+The other 37,500, from seed 41000000, ran on the finished build. Six broke a check, and again none convicted an honest host or gave a wrong tally.
+
+| Seed | What happened | Whose |
+| --- | --- | --- |
+| 41006986 | A repeated message waited behind many gaps | open: [MU2](bugs/MU2-repeat-waits-behind-many-gaps.md) |
+| 41036798, 41024921 | A wrong receipt, and a failure that a follower never got | open: [ZF1](bugs/ZF1-two-finds-of-fresh-schedules.md) |
+| 41003882, 41027948, 41031602 | The relay that never signs, as above | not traced |
+
+## After the last fixes
+
+The five parts ran once more on the finished build, with disks and seed 7301: 308 faults, 1,097 tallies and 286,522 messages. `chaos`, `skew`, `storm` and `post` held every check.
+`churn` broke one of 92. A host that was copying the saved ids refused one of 31 freshly dated proposals, which named a later slot. That is not traced.
+
+The seeded tests of directives had 10,000 fresh seeds each. The gateway's all passed, and one of the desk's found [GA19](bugs/GA19-order-sheds-one-feeder-too-many.md).

@@ -1066,3 +1066,6 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [GA17](GA17-close-is-done-before-a-repeated-trip-shows.md) | `close` exited with 0 while a slow device still queued a repeated trip | fixed |
 | [GA18](GA18-sound-feeders-fail-after-another-resume.md) | After another authority's resume, sound feeders read `failed to open` | fixed |
 | [HC1](HC1-hidden-claims-spoil-a-retry.md) | Hidden claims can spoil each retry of one proposer | open |
+| [GA19](GA19-order-sheds-one-feeder-too-many.md) | An order shed one feeder more than it needed | open |
+| [MU2](MU2-repeat-waits-behind-many-gaps.md) | A repeated message waits behind the gaps of many sessions | open |
+| [ZF1](ZF1-two-finds-of-fresh-schedules.md) | A wrong receipt, and a failure that a follower never got | open |
