@@ -153,7 +153,7 @@ The other 37,500, from seed 41000000, ran on the finished build. Six broke a che
 | Seed | What happened | Whose |
 | --- | --- | --- |
 | 41006986 | A repeated message waited behind many gaps | open: [MU2](bugs/MU2-repeat-waits-behind-many-gaps.md) |
-| 41036798, 41024921 | A wrong receipt, and a failure that a follower never got | open: [ZF1](bugs/ZF1-two-finds-of-fresh-schedules.md) |
+| 41036798, 41024921 | A wrong receipt, and a failure that a follower never got | open: [FZ9](bugs/FZ9-two-finds-of-fresh-schedules.md) |
 | 41003882, 41027948, 41031602 | The relay that never signs, as above | not traced |
 
 ## After the last fixes

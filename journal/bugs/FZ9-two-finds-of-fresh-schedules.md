@@ -1,4 +1,4 @@
-# ZF1: a wrong receipt, and a failure that a follower never got
+# FZ9: a wrong receipt, and a failure that a follower never got
 
 State: open
 
