@@ -25,6 +25,7 @@ func wantGapAndThenSecond(t *testing.T, from *sender, to *client.Mail) {
 }
 
 func TestMessageThatExpiresBeforeItsProgramAsksIsAGap(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -38,6 +39,7 @@ func TestMessageThatExpiresBeforeItsProgramAsksIsAGap(t *testing.T) {
 
 // While OnReceipt runs, the library reads nothing, just as on a line that has stalled.
 func TestMessageThatExpiresOnItsWayFromTheHostIsAGap(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -87,6 +89,7 @@ func TestMailCanBeClosedInAReceipt(t *testing.T) {
 }
 
 func TestClosingAConnEndsAReadOfAStalledHost(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))

@@ -151,6 +151,7 @@ func TestMailSurvivesTheLossOfEveryDisk(t *testing.T) {
 }
 
 func TestReceiverResumesFromItsCursor(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -174,6 +175,7 @@ func TestReceiverResumesFromItsCursor(t *testing.T) {
 
 // Their stored networks have no cursor, as those of the later releases do. These have the fields that the two knew.
 func TestCursorsOfTheFirstTwoReleasesAreTaken(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	for _, life := range []string{"", `,"life":"1893456012897"`} {
 		hosttest.Test(t, func(t *testing.T) {
@@ -191,6 +193,7 @@ func TestCursorsOfTheFirstTwoReleasesAreTaken(t *testing.T) {
 }
 
 func TestReceiverThatStoresItsCursorBeforeItConfirmsLosesAndRepeatsNothing(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -245,6 +248,7 @@ func TestLargestPayloadsArriveAndLargerAreRefused(t *testing.T) {
 }
 
 func TestMessagesThatCannotArriveAreReported(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -324,6 +328,7 @@ func TestMailEndsOnAWrongCredential(t *testing.T) {
 }
 
 func TestMessageThatWaitsForAPausedHostGainsNoTime(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -424,6 +429,7 @@ func TestNameThatIsNotTextIsRefusedAndStopsNoOtherMessage(t *testing.T) {
 }
 
 func TestMailWaitsWhileItsAgentsOtherCallsHoldTheHostsRoom(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -456,6 +462,7 @@ func TestMailWaitsWhileItsAgentsOtherCallsHoldTheHostsRoom(t *testing.T) {
 }
 
 func TestHostThatHasHeardNoNeighbourEndsNoMailForAnUnknownCredential(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.New(t, sim.Layout("a-b"))
@@ -498,6 +505,7 @@ func TestCursorOfAnotherAgentIsRefused(t *testing.T) {
 
 // The older reaches its host through a link, which is gone while the host restarts and the newer attaches.
 func TestOlderReceiverThatConnectsAgainDoesNotEndTheNewer(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	mesh := hosttest.Start(t, sim.Layout("a-b"))
 	_, credential := mesh.Dial("b")
@@ -541,6 +549,7 @@ func TestOlderReceiverThatConnectsAgainDoesNotEndTheNewer(t *testing.T) {
 }
 
 func TestCallThatCannotBeSentIsRefusedAtOnce(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		agent := hosttest.Start(t, sim.Layout("a-b")).Agent("a")

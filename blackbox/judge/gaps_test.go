@@ -7,9 +7,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/blackbox/site"
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestOnlyAGapThatPruningExplainsIsExcused(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		authority                            string
 		opened, told                         time.Duration

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (st *story) trace(logs fstest.MapFS) string {
@@ -55,6 +56,7 @@ func TestBreachesOfOneStreamAtOneTimeAreOneEpisode(t *testing.T) {
 }
 
 func TestEveryBreachHasATrace(t *testing.T) {
+	tooltest.Slow(t)
 	for name, doctor := range doctorings {
 		check, _, _ := strings.Cut(name, ":")
 		st := newStory(t)

@@ -49,6 +49,7 @@ func (s *script) ChallengeVoters(_ context.Context, c *qmeshv1.Challenge) (*qmes
 }
 
 func TestOnlyAQuorumsAnswersToItsOwnQuestionConfirmAnOrder(t *testing.T) {
+	tooltest.Slow(t)
 	h := loadHistory(t)
 	type (
 		question = *qmeshv1.Challenge

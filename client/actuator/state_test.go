@@ -71,6 +71,7 @@ func TestMergingLeavesWhatMaySupersedeAndNamesNoOvertakenOrderAsTheLast(t *testi
 
 // The clocks run five years ahead for a while, and come back.
 func TestStateStaysSmallAndForgetsNoFinishedOrder(t *testing.T) {
+	tooltest.Slow(t)
 	s, random := &state{}, rand.New(rand.NewPCG(1, 1))
 	var finished []*verify.Outcome
 	slot, ahead := uint64(1<<29), uint64(0)

@@ -22,6 +22,7 @@ import (
 )
 
 func TestOrderThatOnlyAHandoverCanConfirmIsOfferedWhileInForceAndNeverHandedOver(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, offerWhileAHandoverWaits)
 }

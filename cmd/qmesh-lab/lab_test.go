@@ -256,6 +256,7 @@ func hostsIn(dir string) (count int) {
 }
 
 func TestBadInputIsNamed(t *testing.T) {
+	tooltest.Slow(t)
 	spread := "--machines 127.0.0.1,127.0.0.2 "
 	for flags, want := range map[string]string{
 		"--set voting.quorum=3": "quorum",

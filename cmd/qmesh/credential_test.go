@@ -56,6 +56,7 @@ func TestReplacedCredentialHasEndedEvenIfTheCommandCannotDialItsHost(t *testing.
 }
 
 func TestRestoredKeyFileRevivesNoCredential(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
 		folder := mesh.Folder("a")
@@ -81,6 +82,7 @@ func TestRestoredKeyFileRevivesNoCredential(t *testing.T) {
 }
 
 func TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
 		folder := mesh.Folder("a")
@@ -99,6 +101,7 @@ func TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour(t *testing
 }
 
 func TestNeighbourEndsACredentialThatARestoredFolderRevived(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
 		folder := mesh.Folder("a")
@@ -144,6 +147,7 @@ func TestPrintingACredentialLeavesARotationToTheHost(t *testing.T) {
 }
 
 func TestRestoredFolderRevivesNoCredentialWithNoNeighbour(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
 		folder := mesh.Folder("a")

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		foundNetwork(t)
 		enrolHost("b", "b", "--rotate")

@@ -71,6 +71,7 @@ func wantFailure(t *testing.T, err error, cause string) {
 }
 
 func TestHostLeavesABranchWithItsData(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.New(t, sim.Layout("a-b"))
 		left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
@@ -104,6 +105,7 @@ func TestHostLeavesABranchWithItsData(t *testing.T) {
 }
 
 func TestLogOfALeftBranchIsNoDamage(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.New(t, sim.Layout("a-b"))
 		left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
@@ -230,6 +232,7 @@ func TestNoBranchIsLeftThatAloneKnowsWhereRoundsOrMessagesAre(t *testing.T) {
 }
 
 func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		for _, rotated := range []bool{false, true} {
 			mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
@@ -252,6 +255,7 @@ func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
 }
 
 func TestTallyOfATermOnAnotherBranchIsNeitherReadNorDeleted(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.New(t, sim.Layout("a-b"))

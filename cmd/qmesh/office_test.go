@@ -56,6 +56,7 @@ func foundNetwork(t *testing.T) {
 }
 
 func TestOnlyATrialBeginsWithOneVoter(t *testing.T) {
+	tooltest.Slow(t)
 	draft := openOffice(t, "a")
 	wantFailure(t, refusalOf("%s", draft), "one voting host")
 	tooltest.Must(typed("%s --trial", draft))
@@ -65,6 +66,7 @@ func TestOnlyATrialBeginsWithOneVoter(t *testing.T) {
 }
 
 func TestKeySignsNoSecondManifestWithOneNumberInAnyCopyOfItOrOfTheOffice(t *testing.T) {
+	tooltest.Slow(t)
 	foundNetwork(t)
 	tooltest.Must(0, os.CopyFS("stale", os.DirFS("office")))
 	tooltest.Must(0, os.WriteFile("copy.key", tooltest.Must(os.ReadFile("op.key")), 0o600))
@@ -83,6 +85,7 @@ func TestKeySignsNoSecondManifestWithOneNumberInAnyCopyOfItOrOfTheOffice(t *test
 }
 
 func TestNewMachineIsNotDraftedAsARotation(t *testing.T) {
+	tooltest.Slow(t)
 	foundNetwork(t)
 	enrolHost("b", "b", "--rotate")
 	enrolHost("c", "new-machine", "")
@@ -95,6 +98,7 @@ func TestNewMachineIsNotDraftedAsARotation(t *testing.T) {
 }
 
 func TestRotationIsDraftedOnlyWithAHostsProofsOrOffline(t *testing.T) {
+	tooltest.Slow(t)
 	foundNetwork(t)
 	enrolHost("b", "b", "--rotate")
 	wantFailure(t, refusalOf("manifest draft second --dir office"), "--proofs-from")
@@ -103,6 +107,7 @@ func TestRotationIsDraftedOnlyWithAHostsProofsOrOffline(t *testing.T) {
 }
 
 func TestTimeToKeepArchivedRoundsStaysInLaterManifests(t *testing.T) {
+	tooltest.Slow(t)
 	foundNetwork(t)
 	for _, line := range []string{"draft second --archive-keep 48h", "sign second --key op.key", "install second", "draft third"} {
 		tooltest.Must(typed("manifest %s --dir office", line))
@@ -126,6 +131,7 @@ func TestMoreOperatorsRaiseTheThresholdToOverHalf(t *testing.T) {
 }
 
 func TestOfficeThatHasLeftABranchDraftsItsEnds(t *testing.T) {
+	tooltest.Slow(t)
 	foundNetwork(t)
 	tooltest.Must(0, os.CopyFS("other", os.DirFS("office")))
 	tooltest.Must(0, os.WriteFile("other/op.key", tooltest.Must(os.ReadFile("op.key")), 0o600))

@@ -115,6 +115,7 @@ func TestRestoreByHandWaitsForItsBreakersAndNamesThoseThatStayOpen(t *testing.T)
 }
 
 func TestManifestThatChangesDuringARoundIsReadAgain(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
 		mesh.AwaitReady("a", "b", "c")

@@ -49,6 +49,7 @@ func mailCommandsOn(t *testing.T, mesh *hosttest.Mesh) func(agent, input string,
 }
 
 func TestListenPrintsWhatWasSentOnceAndInOrder(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		run := mailCommands(t)
 		want := func(wanted, agent, input string, args ...string) {
@@ -75,6 +76,7 @@ func TestListenPrintsWhatWasSentOnceAndInOrder(t *testing.T) {
 }
 
 func TestSendSaysWhyItFailed(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		run := mailCommands(t)
 		for _, c := range []struct {
@@ -99,6 +101,7 @@ func TestSendSaysWhyItFailed(t *testing.T) {
 
 // The sender's host is down, so only the command's own cursor can tell that the disk is old.
 func TestListenRepeatsNothingAfterItsHostGetsAnOldDisk(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
 		run := mailCommandsOn(t, mesh)

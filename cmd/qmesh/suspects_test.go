@@ -92,6 +92,7 @@ func TestHostThatIsShortOfTimeDoesNotSayThatNobodyIsSuspect(t *testing.T) {
 }
 
 func TestAHostStaysAvoidedUntilADraftSaysOtherwise(t *testing.T) {
+	tooltest.Slow(t)
 	foundNetwork(t)
 	change := func(number int, flags string, want ...manifest.HostID) {
 		t.Helper()

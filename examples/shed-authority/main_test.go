@@ -13,6 +13,7 @@ import (
 )
 
 func TestExampleAuthorityDeniesNoOrderOfAWaitingHandover(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		body := sim.Layout("a-b b-c c-a")
 		body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, hosttest.Deadline

@@ -69,6 +69,7 @@ func TestStandbyLowersNoAmountThatItsWriterLeftUnsent(t *testing.T) {
 }
 
 func TestProposalLowersNoAmountThatAnotherGatewayWroteWhileThisOneWasDown(t *testing.T) {
+	tooltest.Slow(t)
 	for _, stillUp := range []bool{false, true} {
 		onBench(t, oldAmount, func(b *bench) {
 			b.order("shed", "10")
@@ -92,6 +93,7 @@ func TestProposalLowersNoAmountThatAnotherGatewayWroteWhileThisOneWasDown(t *tes
 }
 
 func TestProposalLowersNoAmountThatALostOrOlderStateLacks(t *testing.T) {
+	tooltest.Slow(t)
 	for _, lost := range []bool{false, true} {
 		onBench(t, oldAmount, func(b *bench) {
 			b.order("shed", "10")

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -35,6 +36,7 @@ type dispatched struct {
 func (d dispatched) Feeders() *verify.FeederTable { return d.table }
 
 func TestDispatcherClosesNoFeederOfAnotherAuthority(t *testing.T) {
+	tooltest.Slow(t)
 	south := step.NewTable(&manifest.Body{
 		Hosts: []manifest.Host{{Name: "centre"}}, Agents: []manifest.Agent{{Name: "day"}},
 		Authorities: []manifest.Authority{{Name: "south"}}, Grants: []manifest.Grant{{LimitKW: 30_000}},

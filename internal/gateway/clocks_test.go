@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -153,6 +154,7 @@ func (b *bench) claim(after uint64) {
 }
 
 func TestDispatchersWordOnClocksThatRanAheadVoidsNoTrueOrderUnderASlowClock(t *testing.T) {
+	tooltest.Slow(t)
 	for name, claim := range map[string]func(*bench){
 		"a false step":               func(b *bench) { b.claim(math.MaxUint64) },
 		"a step that names the next": func(b *bench) { b.claim(2) },

@@ -28,6 +28,7 @@ func eachRestoreOf(t *testing.T, files map[string]string, story func(b *bench, r
 }
 
 func TestRestoreClosesWhatAShedOpenedOnce(t *testing.T) {
+	tooltest.Slow(t)
 	eachRestore(t, func(b *bench, restore func()) {
 		b.shed("trip=1")
 		restore()
@@ -44,6 +45,7 @@ func TestRestoreClosesWhatAShedOpenedOnce(t *testing.T) {
 }
 
 func TestRestoreLeavesABreakerThatWasOpenBeforeTheShed(t *testing.T) {
+	tooltest.Slow(t)
 	eachRestore(t, func(b *bench, restore func()) {
 		b.set("position", 1)
 		b.shed("")
@@ -152,6 +154,7 @@ func TestOnlyACountOfOperationsCarriesAPermitOverABriefGapOrRestart(t *testing.T
 }
 
 func TestCountOfOperationsCarriesAPermitOverALongGap(t *testing.T) {
+	tooltest.Slow(t)
 	wantPermitAfterALongGap(t, "all", (*bench).order)
 	wantPermitAfterALongGap(t, "position", (*bench).automatic) // An unread lockout leaves the close to a person.
 }
@@ -173,6 +176,7 @@ func wantPermitAfterALongGap(t *testing.T, dark string, give func(b *bench, ques
 }
 
 func TestBreakerThatACrewOpensWhileNoTripCanLeaveEarnsNoPermit(t *testing.T) {
+	tooltest.Slow(t)
 	eachRestore(t, func(b *bench, restore func()) {
 		b.with(func() { b.answer = field.ErrRefused })
 		b.automatic("shed", "30")
@@ -185,6 +189,7 @@ func TestBreakerThatACrewOpensWhileNoTripCanLeaveEarnsNoPermit(t *testing.T) {
 }
 
 func TestOpeningThatIsFirstSeenLongAfterTheTripEarnsNoPermit(t *testing.T) {
+	tooltest.Slow(t)
 	for _, answer := range []error{nil, errSilent} {
 		eachRestore(t, func(b *bench, restore func()) {
 			b.with(func() {
@@ -275,6 +280,7 @@ func TestOldReadingOfAClosedBreakerEarnsNoPermit(t *testing.T) {
 }
 
 func TestNoCoilEarnsAPermit(t *testing.T) {
+	tooltest.Slow(t)
 	ownCoilAsContact := strings.Replace(latched, `position = "coil"`, `position = { point = "a", open = 1, closed = 0 }`, 1)
 	for tables, name := range map[string]string{latched: "feeder", ownCoilAsContact: "feeder", oldCoil: "rtu-a"} {
 		onBench(t, tables, func(b *bench) {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestStateThatCannotBeUsedIsSetAsideWholeAndEndsOnlyThePermits(t *testing.T) {
+	tooltest.Slow(t)
 	durabletest.EachHarm(t, func(t *testing.T, harm durabletest.Harm) {
 		onBench(t, counted, func(b *bench) {
 			b.order("shed", "30")

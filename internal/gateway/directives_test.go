@@ -40,6 +40,7 @@ func (s *site) board() (b report.Board) {
 }
 
 func TestStandDownStopsEveryCloseAndAResumeBringsNoneBack(t *testing.T) {
+	tooltest.Slow(t)
 	for name, closeIt := range map[string]func(*bench){
 		"gateways' restore": func(b *bench) { b.automatic("restore", "restore") },
 		"a restore by hand": func(b *bench) { b.order("restore", "restore") },
@@ -71,6 +72,7 @@ func TestGatewayReportsTheDateOfTheLastResume(t *testing.T) {
 }
 
 func TestGatewaysRestoreOnlyWhatTheyHaveShedSinceTheResume(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, dualUse, func(b *bench) {
 		b.shed("trip=1")
 		b.standDown()
@@ -88,6 +90,7 @@ func TestGatewaysRestoreOnlyWhatTheyHaveShedSinceTheResume(t *testing.T) {
 }
 
 func TestStandDownStopsLaterStepsAndLetsANewOrderTrip(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, tabled, func(b *bench) {
 		b.rotate(theirs)
 		first := b.saved[0]
@@ -118,6 +121,7 @@ func TestStandDownStopsACloseBetweenItsPackets(t *testing.T) {
 }
 
 func TestStandDownOutlastsRestartsAndStatesThatAreLostOrOld(t *testing.T) {
+	tooltest.Slow(t)
 	for name, fault := range map[string]func(b *bench, backup []byte){
 		"a restart":  func(b *bench, _ []byte) { b.with(func() { b.past = nil }); b.restart(second) },
 		"a new disk": func(b *bench, _ []byte) { b.replace() },
@@ -210,6 +214,7 @@ func TestVoterHoldsEveryCloseInAStandDown(t *testing.T) {
 }
 
 func TestSparedFeederIsTrippedForASagAndForNoStep(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, dualUse, func(b *bench) {
 		b.give(b.directiveOf(step.Directive{Do: step.Spare, Feeders: []int{ours}}))
 		b.forget()

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestAuthoritiesAreAskedAgainAfterAPauseJustBeforeTheFirstByte(t *testing.T) {
+	tooltest.Slow(t)
 	for newer, want := range map[bool]string{false: "shut=1", true: ""} {
 		onBench(t, declared, func(b *bench) {
 			b.shed("trip=1")

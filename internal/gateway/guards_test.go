@@ -92,6 +92,7 @@ func TestPermitOutlastsTheWordThatThereIsNoCounterAndNoRestartAfterThat(t *testi
 }
 
 func TestAddedGuardsBringBackNoPermitThatHasEnded(t *testing.T) {
+	tooltest.Slow(t)
 	switchUnseen := func(b *bench) { b.with(func() { b.move("position", 0); b.move("position", 1) }) }
 	for name, add := range map[string]func(*bench){
 		"a crew's switching before":      func(b *bench) { b.set("position", 0); b.set("position", 1); b.refile(guarded, 0) },
@@ -153,6 +154,7 @@ func TestOperatorClosesByNameWhateverTheFileLacks(t *testing.T) {
 }
 
 func TestCopyOfAFileOnAnotherMachineSendsNoSecondClose(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct{ first, agent, second, commands, alarms string }{
 		"under another agent":  {guarded, "remote", guarded, "shut=1", missed},
 		"that names no closer": {without(guarded, closerKey), "remote", without(guarded, closerKey), "", heldBack},
@@ -223,6 +225,7 @@ func TestGatewayWithNoMeterOfTheGridClosesForNoStepUnlessItReliesOnTheVoters(t *
 }
 
 func TestCoilThatTripsAndClosesIsLeftAloneAndTheRestIsShed(t *testing.T) {
+	tooltest.Slow(t)
 	const other = `breaker.other = { trip = { device = "rtu", at = "mw", value = 1 }, position = "coil" }`
 	toggling := other + strings.NewReplacer(`"shut"`, `"trip"`, "open = [", `open = [{ breaker = "other", at_least = 30 }, `).Replace(declared)
 	for _, position := range []string{contactKey, `position = "unproved coil"`} {
@@ -253,6 +256,7 @@ func TestCloserThatIsNoAgentOfTheManifestPages(t *testing.T) {
 }
 
 func TestPermitOutlastsARestartOfUpToTenSecondsWheneverItComes(t *testing.T) {
+	tooltest.Slow(t)
 	for phase := time.Duration(0); phase < 2*second; phase += second / 2 {
 		for down, commands := range map[time.Duration]string{9600 * time.Millisecond: "shut=1", 10100 * time.Millisecond: ""} {
 			onBench(t, counted, func(b *bench) {

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestWaitingReserveIsBarredByAnotherCountAndByNoMereHint(t *testing.T) {
@@ -99,6 +100,7 @@ func TestOldRowOfAReservesQuestionIsNotTakenForATrip(t *testing.T) {
 }
 
 func TestBounceThatOnePollCatchesEndsNoPermitIfTheNextComesInTime(t *testing.T) {
+	tooltest.Slow(t)
 	for nextPoll, closes := range map[time.Duration]int{200 * time.Millisecond: 1, second: 1, 2500 * time.Millisecond: 0} {
 		onBench(t, declared, func(b *bench) {
 			b.automatic("shed", "30")

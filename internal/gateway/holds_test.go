@@ -67,6 +67,7 @@ func TestOperatorsPartialRestoreOfAnAmountLeavesTheRestToAnOperator(t *testing.T
 }
 
 func TestNoOtherAgentLowersALevelThatAnOperatorHasShed(t *testing.T) {
+	tooltest.Slow(t)
 	eachLevel(t, func(b *bench) {
 		stranger := func(amount string) { b.give(b.outcome("gateway", "shed", amount)) }
 		b.order("shed", "60")
@@ -111,6 +112,7 @@ func TestProposalThatAnOperatorsShedBarsIsNotPutAgain(t *testing.T) {
 }
 
 func TestDispatcherClosesNothingByHandOutsideItsGroups(t *testing.T) {
+	tooltest.Slow(t)
 	for question, winner := range map[string]string{"restore": "restore", "close site/feeder": "close"} {
 		for group, want := range map[string][2]string{"A": {"shut=1", ""}, "B": {"", heldBack}} {
 			onBench(t, dualUse, func(b *bench) {
@@ -128,6 +130,7 @@ func TestDispatcherClosesNothingByHandOutsideItsGroups(t *testing.T) {
 }
 
 func TestNoProposalClosesAnOperatorsShedByAnotherCoil(t *testing.T) {
+	tooltest.Slow(t)
 	const options = `options = ["open", "trip", "transfer", "hold"], otherwise = "hold"`
 	const transfer = `{ device = "rtu", at = "trip", when = "open", value = 1, confirm = "none" },
 		{ device = "rtu", at = "shut", when = "transfer", value = 1, confirm = "none", closes = true },

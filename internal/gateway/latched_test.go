@@ -20,6 +20,7 @@ func onHeldCoil(t *testing.T, story func(*bench)) {
 }
 
 func TestRepeatedShedIsNotConfirmedUntilItsOwnCommandIsAnswered(t *testing.T) {
+	tooltest.Slow(t)
 	for answer, commands := range map[error]string{field.ErrRefused: "a=1", errSilent: "a=1 a=1"} {
 		onHeldCoil(t, func(b *bench) {
 			b.with(func() { b.answer = answer })

@@ -98,6 +98,7 @@ func TestStepsTripThatABusyDeviceRefusesIsNotMissedWhileItHasTime(t *testing.T) 
 }
 
 func TestLaterStepClosesNothingThatWasLockedOutSinceItsOrderWasGiven(t *testing.T) {
+	tooltest.Slow(t)
 	for lockout, want := range map[float64][2]string{0: {"shut=1", ""}, 1: {"", heldBack}} {
 		onTable(t, tabled, func(b *bench) {
 			b.turnOff()
@@ -172,6 +173,7 @@ func TestOrderForALevelThatALockoutBarredLeavesItToAnOperator(t *testing.T) {
 }
 
 func TestLockoutOfARestoresRowCountsSinceTheShedToo(t *testing.T) {
+	tooltest.Slow(t)
 	tables := strings.Replace(level, `when = "restore",`, `when = "restore", lockout = "a",`, 1)
 	for name, c := range map[string]struct {
 		meanwhile        func(*bench)

@@ -52,6 +52,7 @@ func TestCloseThatWaitedForTheMeterGoesOnceThatShowsNoSag(t *testing.T) {
 }
 
 func TestRestoreThatWaitsForItsShedsExpiryClosesNothingInANewSag(t *testing.T) {
+	tooltest.Slow(t)
 	for atExpiry, alarm := range map[float64]string{48.8: heldBack, 49.51: missed} {
 		onBench(t, declared, func(b *bench) {
 			b.automatic("shed", "30")

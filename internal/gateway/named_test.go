@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (b *bench) byName(verb step.Verb) {
@@ -26,6 +27,7 @@ func (s *site) closedWords() (words []*step.Word) {
 }
 
 func TestBreakerThatIsOpenedByNameIsClosedByNothingElseEvenAfterLostState(t *testing.T) {
+	tooltest.Slow(t)
 	reserve := tabled + strings.Replace(shedHead, "local = false", "local = true\nreserve = true", 1) + `close = [{ breaker = "feeder", at_least = 30 }]`
 	for name, c := range map[string]struct {
 		tables  string
@@ -113,6 +115,7 @@ func TestGatewayOpensByNameNoFeederThatOrdersMayNotShed(t *testing.T) {
 }
 
 func TestStandDownLetsABreakerBeOpenedByNameAndASagOrStandDownLetsNoneBeClosed(t *testing.T) {
+	tooltest.Slow(t)
 	for _, bar := range []func(*bench){(*bench).standDown, func(b *bench) { b.set("frequency", 49.3) }} {
 		onTable(t, dualUse, func(b *bench) {
 			bar(b)
@@ -127,6 +130,7 @@ func TestStandDownLetsABreakerBeOpenedByNameAndASagOrStandDownLetsNoneBeClosed(t
 }
 
 func TestSwitchingByNameIsNotDoneWhileACommandOfAnotherProcessMayYetShow(t *testing.T) {
+	tooltest.Slow(t)
 	for name, reporter := range map[string]func(b *bench, twin *site) *site{
 		"a standby":  func(_ *bench, twin *site) *site { return twin },
 		"a takeover": func(b *bench, twin *site) *site { b.stop(); time.Sleep(second); return twin },
@@ -210,6 +214,7 @@ func TestGatewayTellsOfASwitchingByNameThoughAStepHasFollowed(t *testing.T) {
 }
 
 func TestCloseByNameIsNotDoneWhileASecondTripMayYetShowThoughACrewHasClosed(t *testing.T) {
+	tooltest.Slow(t)
 	repeated := func(b *bench) { b.byName(step.Open); time.Sleep(7 * second) }
 	closer := func(b *bench, _ *site) *site { return b.site }
 	for name, c := range map[string]struct {

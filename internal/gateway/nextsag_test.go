@@ -119,6 +119,7 @@ func TestOrderUnderClocksThatRanAheadHoldsNoProposalBack(t *testing.T) {
 }
 
 func TestRestoreIsNotProposedAgainIfItsLockoutWasSetWhileItWaited(t *testing.T) {
+	tooltest.Slow(t)
 	onBench(t, declared, func(b *bench) {
 		b.sag(49.3, "30")
 		time.Sleep(time.Minute)
@@ -137,6 +138,7 @@ func TestRestoreIsNotProposedAgainIfItsLockoutWasSetWhileItWaited(t *testing.T) 
 
 // Each burst of orders comes at the very moment of a look that finds the last event over.
 func TestOrderThatComesDuringALookIsNotTakenForOver(t *testing.T) {
+	tooltest.Slow(t)
 	onBench(t, strings.Replace(shedHead, "propose = { below = 49.5 }", `propose = { below = 49.5, clear_for = "50ms" }`, 1), func(b *bench) {
 		for range 100 {
 			time.Sleep(4*lookEvery - 10*time.Millisecond)
@@ -160,6 +162,7 @@ func TestOrderThatComesDuringALookIsNotTakenForOver(t *testing.T) {
 }
 
 func TestSagThatReturnsAfterACloseByNameIsProposedAgain(t *testing.T) {
+	tooltest.Slow(t)
 	for _, breaker := range []string{"site/feeder", "other/mill"} {
 		onBench(t, declared, func(b *bench) {
 			b.set("frequency", 49.3)

@@ -31,6 +31,7 @@ func namedRows(opens, closes string, proposes bool) string {
 }
 
 func TestNoNameLetsACloseInDoubtPass(t *testing.T) {
+	tooltest.Slow(t)
 	for _, names := range [][2]string{{"shed", "end-shed"}, {"trip", "trip-reset"}, {"open", "shed off"}, {"open-cb", "open-cancel"}, {"off", "on"}} {
 		for _, proposes := range []bool{false, true} {
 			onBench(t, namedRows(names[0], names[1], proposes), func(b *bench) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // withTie has a second breaker, which 60 MW opens too. The question "second" restores it alone.
@@ -66,6 +67,7 @@ func TestOperatorsPartialRestoreFreesNoOtherBreaker(t *testing.T) {
 }
 
 func TestOperatorsRestoreOfATieEndsNoShedOfAFeeder(t *testing.T) {
+	tooltest.Slow(t)
 	tables := tablesBefore(withTie, "[question.restore]") + `
 		[question.restore]
 		restores = "shed"
@@ -117,6 +119,7 @@ func TestOrderThatIsOvertakenByOneForAnotherBreakerIsMissedAndNotSent(t *testing
 }
 
 func TestSmallerShedClearsNoAlarmOfAMissedRestore(t *testing.T) {
+	tooltest.Slow(t)
 	both := strings.Replace(withTie, `when = "restore" }`, `when = "restore" }, { breaker = "tie", when = "restore" }`, 1)
 	onBenchWithTie(t, tablesBefore(both, "[question.second]"), func(b *bench) {
 		b.automatic("shed", "60")

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -18,6 +19,7 @@ func (b *bench) withdraw() {
 }
 
 func TestNoBreakerClosesMerelyBecauseAStepLeavesItOut(t *testing.T) {
+	tooltest.Slow(t)
 	for name, leaveOut := range map[string]func(*bench) (alarms string){
 		"the step only withdraws": func(b *bench) string { b.withdraw(); return heldBack },
 		"its proposer knew nothing": func(b *bench) string {
@@ -105,6 +107,7 @@ func TestGatewayAnswersARollCallAtOnce(t *testing.T) {
 }
 
 func TestGatewaysRestoreLeavesOpenWhatAWithdrawnTripHasOpened(t *testing.T) {
+	tooltest.Slow(t)
 	for stuck, want := range map[bool][2]string{false: {"", "shut=1"}, true: {"shut=1", ""}} {
 		onTable(t, dualUse, func(b *bench) {
 			b.with(func() { b.stuck = stuck })

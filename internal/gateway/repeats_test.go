@@ -74,6 +74,7 @@ func TestRepeatedShedThatIsOvertakenUnsentPages(t *testing.T) {
 }
 
 func TestNoNameLetsACloseGoAgainWhenAnOlderStateReturns(t *testing.T) {
+	tooltest.Slow(t)
 	for _, names := range [][2]string{{"shed", "end-shed"}, {"trip", "trip-reset"}, {"open", "shed off"}, {"open-cb", "open-cancel"}, {"off", "on"}} {
 		for _, proposes := range []bool{false, true} {
 			t.Run(fmt.Sprint(names, proposes), func(t *testing.T) {
@@ -110,6 +111,7 @@ func TestProposalLowersNoUnreadableAmountThatHasStoodForHours(t *testing.T) {
 }
 
 func TestFirstStageThatOnlyClosesUndoesNoShedByHand(t *testing.T) {
+	tooltest.Slow(t)
 	for _, tables := range withGenerator("reserve = true\n") {
 		onBench(t, tables, func(b *bench) {
 			b.order("shed", "60")

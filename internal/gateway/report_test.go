@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (s *site) mailTo(reader string) (reports []*report.Report) {
@@ -61,6 +62,7 @@ func TestReportComesForEveryStepAndEveryMinuteAndNotForTheDriftOfALoad(t *testin
 }
 
 func TestHoldIsAcknowledgedToItsOperatorOnlyOnceItIsOnDisk(t *testing.T) {
+	tooltest.Slow(t)
 	onBench(t, "", func(b *bench) {
 		s := b.addSite(strings.Replace(stationTables, meshKeys, meshKeys+`, report_to = ["centre"]`, 1) + declared)
 		b.site = s

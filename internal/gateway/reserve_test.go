@@ -148,6 +148,7 @@ func TestGapInTheMeterTakesNothingFromAWholeCalmBeforeIt(t *testing.T) {
 }
 
 func TestReserveThatWasClosedByHandBetweenTwoSagsIsClosedInTheSecond(t *testing.T) {
+	tooltest.Slow(t)
 	for calm, commands := range map[time.Duration]string{time.Minute: "shut=1", 5 * second: ""} {
 		onTrippedReserve(t, func(b *bench, _ *site) {
 			b.set("frequency", 49.7)

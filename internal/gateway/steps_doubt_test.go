@@ -36,6 +36,7 @@ func TestStandbyTripsForNoStepSinceNoneCouldCloseAgain(t *testing.T) {
 }
 
 func TestLoadThatGoesEarnsAStuckBreakerNoPermit(t *testing.T) {
+	tooltest.Slow(t)
 	for name, meanwhile := range map[string]func(*bench){
 		"the load goes with the trip": func(b *bench) { b.set("mw", 0) },
 		"it goes when a crew opens":   func(*bench) {},
@@ -70,6 +71,7 @@ func (b *bench) releaseAgainst(holds int) {
 }
 
 func TestGatewayWithNoMeterHeedsMoreHoldsThanLiarsCouldCast(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, tabled, func(b *bench) {
 		b.turnOff()
 		b.releaseAgainst(2)
@@ -124,6 +126,7 @@ func TestStepHoldsUpNoAutomaticTripOfAStandby(t *testing.T) {
 }
 
 func TestGatewayWithNoMeterHeedsOneHoldIfTheVotesNotCountedCouldMakeAThird(t *testing.T) {
+	tooltest.Slow(t)
 	for holds, closes := range map[int]int{0: 1, 1: 0} {
 		for _, byName := range []bool{false, true} {
 			onTable(t, tabled, func(b *bench) {
@@ -143,6 +146,7 @@ func TestGatewayWithNoMeterHeedsOneHoldIfTheVotesNotCountedCouldMakeAThird(t *te
 }
 
 func TestGatewayThatHasMissedAWithdrawalTakesTheNextStepForNoRelease(t *testing.T) {
+	tooltest.Slow(t)
 	for _, missedFor := range []time.Duration{second, 25 * second, time.Minute} {
 		onTable(t, tabled, func(b *bench) {
 			b.turnOff()
@@ -195,6 +199,7 @@ func TestCrossedReleaseThatFoundTheBreakerClosedEndsNoHold(t *testing.T) {
 }
 
 func TestStepReleasesNothingThatAStepUnknownToItKeepsThoughThatIsReadLater(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, tabled, func(b *bench) {
 		b.turnOff()
 		b.save(b.stepAfter(b.saved[0], nil, []int{ours}))

@@ -120,6 +120,7 @@ func (b *bench) voteOn(o *verify.Outcome) string {
 }
 
 func TestRotationOpensAFeederAndClosesItWithItsPermit(t *testing.T) {
+	tooltest.Slow(t)
 	tables := withTabledCounter(tabled)
 	onBench(t, tables, func(b *bench) {
 		b.sign(func(f *manifest.Feeder) {
@@ -142,6 +143,7 @@ func TestRotationOpensAFeederAndClosesItWithItsPermit(t *testing.T) {
 }
 
 func TestRotationClosesNothingThatItDidNotOpen(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, tabled, func(b *bench) {
 		b.set("position", 1)
 		b.rotate(theirs)
@@ -249,6 +251,7 @@ func TestBreakerThatServesBothIsClosedByWhicheverLetsGoLast(t *testing.T) {
 }
 
 func TestShedThatWasUndoneByHandKeepsNoLaterOneOpen(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, dualUse, func(b *bench) {
 		b.shed("trip=1")
 		b.set("position", 0)
@@ -413,6 +416,7 @@ func TestLateTripOfAnOrdersFirstStepWaitsForWordOfARestore(t *testing.T) {
 }
 
 func TestGatewayThatOnlyWatchesSendsNothingAndLeavesNoPermit(t *testing.T) {
+	tooltest.Slow(t)
 	onTable(t, "", func(b *bench) {
 		watching := strings.Replace(stationTables, meshKeys, meshKeys+", watch_only = true", 1) + dualUse
 		pilot := b.addSite(watching)

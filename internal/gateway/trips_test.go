@@ -36,6 +36,7 @@ func TestTripIsRepeatedUntilTheBreakerReadsOpenAndThenNeverAgain(t *testing.T) {
 }
 
 func TestTripEndsWithItsOrder(t *testing.T) {
+	tooltest.Slow(t)
 	for name, end := range map[string]func(*bench){
 		"expiry":           func(*bench) { time.Sleep(validFor) },
 		"a later manifest": func(b *bench) { b.loweredCap.Store(int64(second)) },
@@ -235,6 +236,7 @@ func TestLongPulseIsNotTakenForACoilThatHasLostItsValue(t *testing.T) {
 }
 
 func TestFrozenMeterNeitherRepeatsAPulseInASagNorSwallowsTheNext(t *testing.T) {
+	tooltest.Slow(t)
 	for _, frozen := range []float64{50, 49.3} {
 		onBench(t, oldPulse, func(b *bench) {
 			b.set("frequency", frozen)
@@ -304,6 +306,7 @@ func TestSavedOrderThatCannotBeUsedIsMissedUntilALaterOneComes(t *testing.T) {
 }
 
 func TestStandbyTripsOnlyWhatTheCloserHasNot(t *testing.T) {
+	tooltest.Slow(t)
 	for tables, command := range map[string]string{declared: "trip=1", latched: "a=1"} {
 		for _, closerFails := range []bool{false, true} {
 			onBench(t, tables, func(b *bench) {
@@ -318,6 +321,7 @@ func TestStandbyTripsOnlyWhatTheCloserHasNot(t *testing.T) {
 }
 
 func TestOnlyAStandbyOnTheSameMachineTakesOverTheClosing(t *testing.T) {
+	tooltest.Slow(t)
 	for remote, want := range map[bool][2]string{false: {"shut=1", ""}, true: {"", heldBack}} {
 		onBench(t, declared, func(b *bench) {
 			add := map[bool]func(string) *site{true: b.addRemote, false: func(tables string) *site { return b.addSite(stationTables + tables) }}

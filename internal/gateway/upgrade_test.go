@@ -36,6 +36,7 @@ func withGuards(text string) string {
 }
 
 func TestBreakerThatVersion6ShedIsRestoredOnceItsFileNamesTheGuards(t *testing.T) {
+	tooltest.Slow(t)
 	for _, name := range []string{"counted", "uncounted", "rows"} {
 		t.Run(name, func(t *testing.T) {
 			sample := filepath.Join("testdata", "version-6", name)

@@ -25,6 +25,7 @@ func loseCloses(conn net.Conn) {
 }
 
 func TestOvertakenSendIsTakenOnlyFromALivingCallerThoughClosesAreLost(t *testing.T) {
+	tooltest.Slow(t)
 	listener := Admit(tooltest.Must(net.Listen("tcp", "127.0.0.1:0")))
 	defer func() { _ = listener.Close() }()
 	for _, lives := range []bool{true, false} {

@@ -152,6 +152,7 @@ func TestProposalOpensAfterItsAgentsNextDescribeOnlyIfItsCallerIsStillThere(t *t
 }
 
 func TestBatchOnASlowLineIsTakenThoughItsAgentHasSentAnotherMeanwhile(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	source := certified()
 	hosttest.Test(t, func(t *testing.T) {
@@ -182,12 +183,14 @@ func TestBatchOnASlowLineIsTakenThoughItsAgentHasSentAnotherMeanwhile(t *testing
 
 // The network holds "open" up until the next program has sent "close", and lets the end of its connection follow.
 func TestSendThatANetworkHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	holdUpASend(t, 10*time.Millisecond)
 }
 
 // The proxy acknowledges the host's knock in place of the program that has ended.
 func TestSendThatAProxyHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	tooltest.ExpectFailure(t, "XE9", `got 2 messages, and "open" last`)
 	holdUpASend(t, time.Second)

@@ -122,6 +122,7 @@ func (u *unwritable) Commit(write func() error) error {
 }
 
 func TestAHostThatCannotWriteUsesItsNextKeyAndRenamesTheFilesLater(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))
@@ -148,6 +149,7 @@ func TestAHostThatCannotWriteUsesItsNextKeyAndRenamesTheFilesLater(t *testing.T)
 }
 
 func TestManifestThatMetAFailingDiskGetsItsFileLater(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))

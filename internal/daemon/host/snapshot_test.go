@@ -22,15 +22,18 @@ type resumption struct {
 }
 
 func TestAHostThatIsResumedFromASnapshotIsNotQuarantined(t *testing.T) {
+	tooltest.Slow(t)
 	resumption{rewound: true}.play(t)
 }
 
 func TestAResumedHostIsNotQuarantinedByANeighbourThatShowsItNothing(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "K17", "a is quarantined")
 	resumption{rewound: true, untold: true}.play(t)
 }
 
 func TestAResumedHostThatIsShownNoBlockGoesByTheTimeThatItMissed(t *testing.T) {
+	tooltest.Slow(t)
 	t.Run("its clock was set", resumption{rewound: true, untold: true, own: 10 * time.Second, neighbours: 10 * time.Second}.play)
 	t.Run("its clock is the snapshot's", resumption{rewound: true, untold: true, neighbours: 10 * time.Second}.play)
 	t.Run("its neighbour hides the time", resumption{rewound: true, untold: true, own: 10 * time.Second}.play)

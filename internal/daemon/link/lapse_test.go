@@ -213,6 +213,7 @@ func TestClockThatIsSetIsNoSignOfASnapshot(t *testing.T) {
 }
 
 func TestSlowGreetingNeitherFeignsNorHidesASnapshot(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	for name, line := range map[string]func(*star) *atomic.Int64{
 		"inward":  func(s *star) *atomic.Int64 { return &s.inward },

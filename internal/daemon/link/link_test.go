@@ -229,6 +229,7 @@ func TestOnlyNeighboursWhoKeepToTheFormatAreHeard(t *testing.T) {
 }
 
 func TestAHostThatMissedItsOwnRotationAndThenItsNeighboursLearnsOfItsOwn(t *testing.T) {
+	tooltest.Slow(t)
 	fakeclock.Test(t, func(t *testing.T) {
 		m := newMesh(t, "a-b")
 		m.watch = func(l *Links) { l.Vet = func(context.Context, *manifest.Chain, uint64) error { return nil } }

@@ -30,6 +30,7 @@ func watched(t *testing.T) (*Poller, Line, net.Conn) {
 }
 
 func TestLineCarriesMoreThanItsBuffersHoldAndSeesTheEnd(t *testing.T) {
+	tooltest.Slow(t)
 	for _, size := range []int{1, 16 << 20} {
 		p, near, far := watched(t)
 		go func() {
@@ -128,6 +129,7 @@ func TestBytesForAMutedPollerWakeNoThreadAndAreNotLost(t *testing.T) {
 }
 
 func TestTimerThatRingsAsAMutedPollerComesToRestIsNotLost(t *testing.T) {
+	tooltest.Slow(t)
 	p, _, _ := watched(t)
 	for wait := range 5000 {
 		p.Mute()

@@ -145,6 +145,7 @@ func TestEveryLossOfSyncedWritesIsReported(t *testing.T) {
 }
 
 func TestADeletedLogIsReportedHoweverYoungTheStoreIs(t *testing.T) {
+	tooltest.Slow(t)
 	for checkpoints := range 3 {
 		b := newBench(t)
 		b.dir = t.TempDir()

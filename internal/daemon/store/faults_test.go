@@ -203,6 +203,7 @@ func (b *bench) onDrive(d disk.FS, meanwhile func()) {
 }
 
 func TestABadSectorCostsOnlyWhatItHeldAndItsFileIsKept(t *testing.T) {
+	tooltest.Slow(t)
 	for name, left := range map[string]int{logName: 4, keysName: 3} {
 		b := newBench(t)
 		b.reopenWithSecrets()
@@ -284,6 +285,7 @@ func earlierReleasesRefuse(tx *bolt.Tx) bool {
 }
 
 func TestAStoreOfAnEarlierReleaseOpensWholeAndIsThenRefusedByIt(t *testing.T) {
+	tooltest.Slow(t)
 	for turn, rows := range []int{1, manyRows, 1, manyRows} { // A small bucket has no page of its own.
 		b := newBench(t)
 		for i := range rows {

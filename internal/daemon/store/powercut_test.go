@@ -119,6 +119,7 @@ func TestAPowerCutAfterAnySyncKeepsAllThatWasConfirmed(t *testing.T) {
 // A commit's last sync fails, so bbolt's new root is in the kernel's cache alone. The power goes during the next commit,
 // between its pages and its root. A process that starts in between knows nothing of the failure.
 func TestACommitAfterAFailedOneSparesTheRootOnTheDisk(t *testing.T) {
+	tooltest.Slow(t)
 	for _, restart := range []bool{false, true} {
 		b := newBench(t)
 		b.close()

@@ -54,6 +54,7 @@ func loseSector(t *testing.T, where func(*tree) int64) (left []string, reported 
 }
 
 func TestABadSectorOfTheDatabaseCostsOnlyItsMessages(t *testing.T) {
+	tooltest.Slow(t)
 	pageOf := func(key string) func(*tree) int64 {
 		return func(t *tree) int64 {
 			leaf, _, _ := t.find([]byte(key), nil)

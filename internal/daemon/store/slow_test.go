@@ -28,6 +28,7 @@ func (b *bench) scanSome(from, count int) {
 }
 
 func TestTheLoopWaitsForNoRowThatWasWarmed(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	b.fillWithRows()
 	cold := b.coldReads()
@@ -55,6 +56,7 @@ func TestTheLoopWaitsForNoneOfTheNewestRowsAfterWarming(t *testing.T) {
 }
 
 func TestTheLoopWaitsForNoRowAtAll(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "XS1", "on the loop")
 	b := newBench(t)
 	b.fillWithRows()

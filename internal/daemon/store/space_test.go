@@ -169,6 +169,7 @@ func (b *bench) fillDisk() {
 }
 
 func TestOnlyACheckpointThatFreesSpaceGetsTheLastOfTheReserve(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	b.fillWithRows()
 	b.files.ReserveBytes = 16 << 20

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestSuccessorRelaysUntilTheProcessBeforeItLetsGoOfTheStore(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	b.Put("t", []byte("k"), []byte("kept"))
 	b.mustSync()

@@ -131,6 +131,7 @@ func TestTheFewestHostsThatStopAnAuthorityAreThoseThatTryingEverySetFinds(t *tes
 
 // In a torus that everybody votes in, no search could try all sets below the eight hosts of the authority.
 func TestASearchThatIsCutShortClaimsNoMoreThanItHasShown(t *testing.T) {
+	tooltest.Slow(t)
 	const side = 20
 	body := &manifest.Body{Hosts: make([]manifest.Host, side*side), Authorities: make([]manifest.Authority, 1)}
 	a := &body.Authorities[0]

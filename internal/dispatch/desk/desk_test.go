@@ -18,6 +18,7 @@ import (
 const turn = 5 * time.Minute
 
 func TestOrderGoesByPriorityAndMeasuredLoadAndSparesWhatCouldNotClose(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 100, 0, 10, 10, 10, 10, 10, 10)
 	w.body.Feeders[1].Priority, w.breakers[2].LockedOut, w.breakers[3].Position, w.breakers[4].mw = 1, true, report.Open, 16
 	w.report()
@@ -113,6 +114,7 @@ func TestLongSagClosesNothingAndEndsNoOrder(t *testing.T) {
 }
 
 func TestAnyDeskGoesOnFromTheTalliesInMidRotation(t *testing.T) {
+	tooltest.Slow(t)
 	for name, replace := range map[string]func(*world){
 		"the standby": func(w *world) { w.desks[0] = nil },
 		"a restart":   func(w *world) { w.desks[1] = nil; w.start(0, w.desks[0].Memory) },
@@ -133,6 +135,7 @@ func TestAnyDeskGoesOnFromTheTalliesInMidRotation(t *testing.T) {
 }
 
 func TestOrderLapsesWithoutAQuorumAndABlankDeskStillRestoresItInStages(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 100, tens(6)...)
 	w.order(0, 20, turn)
 	w.stopped = true
@@ -152,6 +155,7 @@ func TestOrderLapsesWithoutAQuorumAndABlankDeskStillRestoresItInStages(t *testin
 }
 
 func TestFeederThatDoesNotCloseIsNeverForgotten(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 100, tens(6)...)
 	w.body.Feeders[0].LongestOff = time.Hour
 	w.order(0, 20, 0)
@@ -354,6 +358,7 @@ func TestAskThatCrossesAnOrderDoesNotEndIt(t *testing.T) {
 }
 
 func TestStepOfTheClockEndsNoOrderAndRevivesNone(t *testing.T) {
+	tooltest.Slow(t)
 	for _, jump := range []time.Duration{-90 * time.Second, -time.Hour, time.Hour} {
 		w := newWorld(t, 100, tens(4)...)
 		w.order(0, 10, turn)

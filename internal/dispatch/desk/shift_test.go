@@ -46,6 +46,7 @@ func TestShiftsThatHaveFailedInALongSweep(t *testing.T) {
 }
 
 func TestPlanKeepsOffAFeederWhoseGatewayHasMissedItsWithdrawal(t *testing.T) {
+	tooltest.Slow(t)
 	for _, seed := range []uint64{89255418, 89255162} {
 		newShift(t, rand.New(rand.NewPCG(seed, 1))).play()
 		newShift(t, rand.New(rand.NewPCG(seed, 2))).roughen().play()
@@ -53,6 +54,7 @@ func TestPlanKeepsOffAFeederWhoseGatewayHasMissedItsWithdrawal(t *testing.T) {
 }
 
 func TestHostThatWasCutOffMakesUpForNoFeederThatHadFailedToClose(t *testing.T) {
+	tooltest.Slow(t)
 	newShift(t, rand.New(rand.NewPCG(720000246, 2))).roughen().play()
 }
 

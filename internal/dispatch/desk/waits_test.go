@@ -136,10 +136,12 @@ func crewOpensAFeederOfTheOrder(t *testing.T, whileItsTripWaits bool) {
 }
 
 func TestFeederThatACrewOpensBeforeAnOrderIsNoPartOfIt(t *testing.T) {
+	tooltest.Slow(t)
 	crewOpensAFeederOfTheOrder(t, false)
 }
 
 func TestFeederThatACrewOpensWhileItsTripWaitsIsNoPartOfTheOrder(t *testing.T) {
+	tooltest.Slow(t)
 	crewOpensAFeederOfTheOrder(t, true)
 }
 

@@ -192,6 +192,7 @@ func TestStalePointsAreLost(t *testing.T) {
 }
 
 func TestALongResponseShowsOneMomentAndWaitsForEachConfirmation(t *testing.T) {
+	tooltest.Slow(t)
 	synctest.Test(t, func(t *testing.T) {
 		const points = 1000
 		o := start(func(c *outstation.Config) { c.Points = map[dnp3.Kind]int{dnp3.Analog: points} })

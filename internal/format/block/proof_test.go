@@ -8,9 +8,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestEachOffenceIsProvedAndNoChangedProofHolds(t *testing.T) {
+	tooltest.Slow(t)
 	l := newLine(t)
 	for name, proof := range l.offences() {
 		if proof == nil {

@@ -6,9 +6,12 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestATableMultipliesAsTheLibraryDoes(t *testing.T) {
+	tooltest.Slow(t)
 	one := scalar.NewFromUint64(1)
 	factors := []*scalar.Scalar{scalar.NewFromUint64(0), one, scalar.New().Neg(one)}
 	for fill := range 256 {

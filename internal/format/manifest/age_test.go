@@ -186,6 +186,7 @@ func TestReplacedOperatorsCannotMisleadWhoeverTrustsALaterManifest(t *testing.T)
 }
 
 func TestAnOlderNetworkHasSmallExcerptsForThoseWhoTrustItsNextManifest(t *testing.T) {
+	tooltest.Slow(t)
 	for _, agents := range []int{10, 12000} {
 		a := newAged(true, agents)
 		a.grow(1, true)
@@ -215,6 +216,7 @@ func TestAManifestThatMisstatesTheHistoryIsRefused(t *testing.T) {
 }
 
 func TestAnUnsignedManifestIsRefusedBeforeItIsDecoded(t *testing.T) {
+	tooltest.Slow(t)
 	for _, firstLayout := range []bool{true, false} {
 		a := newAged(true, 0)
 		draft := a.Latest().Next(time.Now(), "")
@@ -252,6 +254,7 @@ func TestOldManifestsLeaveMemory(t *testing.T) {
 
 // A host keeps what it was sent, so bytes that no hash covers would damage its folder.
 func TestAChangedDifferenceIsRefusedOrGivesTheSameManifest(t *testing.T) {
+	tooltest.Slow(t)
 	for _, firstLayout := range []bool{true, false} {
 		a := newAged(firstLayout, 600)
 		before := a.Chain

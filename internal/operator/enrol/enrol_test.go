@@ -113,6 +113,7 @@ func TestASeatKeyThatItsHostDoesNotHoldIsRefused(t *testing.T) {
 }
 
 func TestABadSealingKeyIsRefused(t *testing.T) {
+	tooltest.Slow(t)
 	const weak = `host "z", sealing key: weak or malformed key`
 	good := entry("z", 3).Seal
 	unreduced := good

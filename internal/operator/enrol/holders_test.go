@@ -22,6 +22,7 @@ func withLinks(t *testing.T, links string, archivers ...string) Wanted {
 }
 
 func TestNoNewHostIsGivenAManifestThatRetiresTheLastHolders(t *testing.T) {
+	tooltest.Slow(t)
 	const voters = "x,y y,z z,x "
 	archived, plain := extend(t, nil, withLinks(t, voters+"x,p x,q", "p", "q")), extend(t, nil, triangle(t))
 	lost := withLinks(t, voters+"x,r x,s", "r", "s")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestBranchIsLeftOnlyOnceTheKeptOneNamesAllSlotsThatItsTermsMayHaveUsed(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	slotNow := func() uint64 { return w.Chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(w.Now())) }
 	saved := map[manifest.AuthorityID][]uint64{}

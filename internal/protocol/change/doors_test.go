@@ -83,6 +83,7 @@ func TestRevocationIsPublishedAfterAManifestThatWasTaken(t *testing.T) {
 }
 
 func TestRevocationIsPublishedAfterAManifestThatWasRefused(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "SA1", "the stolen host stays")
 	revokeBehind(newWorld(t), func(b *manifest.Body) {
 		b.Switch = manifest.Switch{From: sim.Release("old"), To: sim.Release("unstaged"), At: sim.Epoch}

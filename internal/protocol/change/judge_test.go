@@ -52,6 +52,7 @@ func TestLastHoldersAreNotRetiredByAnythingThatCanBeSigned(t *testing.T) {
 }
 
 func TestRetiredAuthoritysOnlyHoldersAreNotCleared(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	w.save()
 	w.publish(w.draft(retireAuthority, retireAgents(0, 1, 2, 3, 4)))
@@ -70,6 +71,7 @@ func TestSignedRetirementIsNeverRefusedAndHoldsUpNoRevocation(t *testing.T) {
 }
 
 func TestHostThatIsSilentIsRevokedAndNotCleared(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, retireAgents(8))
 	w.Hosts[8].Crash()
 	w.want("gives no answer", w.at.Clear(w.draft(drop(8))))
@@ -154,6 +156,7 @@ func TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated(t *testing.T
 }
 
 func TestRevocationWaitsForNoEndAndALaterOneMendsIt(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	late := w.lateTally()
 	draft := w.draft(revoke(0, 1))
@@ -172,6 +175,7 @@ func TestRevocationWaitsForNoEndAndALaterOneMendsIt(t *testing.T) {
 
 // The test above is its control.
 func TestLastTallyOfARetiredAuthorityVerifiesJustAfterItsKeysAreRevoked(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "FR5", "the true tally")
 	w := newWorld(t)
 	late := w.lateTally()
@@ -182,6 +186,7 @@ func TestLastTallyOfARetiredAuthorityVerifiesJustAfterItsKeysAreRevoked(t *testi
 }
 
 func TestNoEndIsNamedThatMayLeaveATallyOut(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	early := sim.Epoch.Add(w.Now())
 	w.lateTally()
@@ -224,6 +229,7 @@ func TestTallyOutlastsAPowerCutJustAfterOneOfThreeVotersIsCleared(t *testing.T) 
 }
 
 func TestTallyOfAWaitVerifiesAfterItsAuthorityIsRetired(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	for _, h := range w.Hosts[5:9] {
 		h.Crash()

@@ -61,6 +61,7 @@ func TestOfficeRefusesWhatNoClearanceCouldMakeSafe(t *testing.T) {
 }
 
 func TestPresentElectoratesAndThresholdsGoOn(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, voters(0))
 	w.Chain = w.signUnchecked(w.draft(operators(3, 1)))
 	w.want("", change.CheckDraft(w.Chain, &w.draft(harmless, w.rotate(0)).Body))

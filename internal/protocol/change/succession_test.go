@@ -6,9 +6,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestNewKeyIsAMembersOnlyOnTheWordOfAKeyThatStillCounts(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	self, last := w.at.ID, w.Chain.Latest()
 	next := w.unpublished(changes{w.rotate(self)}).Latest()

@@ -20,6 +20,7 @@ func TestFateOfTheSlotOfASwitchIsSoonKnownWithThreeOfTenOutWithVouchers(t *testi
 }
 
 func TestFateOfTheSlotOfASwitchIsSoonKnownWithThreeOfTenOut(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "K39", "still waits")
 	wantFateOfTheLastSlot(t, 0, "h", "i", "j")
 }

@@ -63,6 +63,7 @@ func TestOneHostThatGoesBackLongAfterTheSwitchTakesNoOtherWithIt(t *testing.T) {
 }
 
 func TestFaultThatEndsBothBuildsCountsAgainstNeither(t *testing.T) {
+	tooltest.Slow(t)
 	for deaths := 20; deaths < 26; deaths++ {
 		w := newWorld(t, square)
 		w.publish(w.sign("old", "new", 0))
@@ -79,6 +80,7 @@ func TestFaultThatEndsBothBuildsCountsAgainstNeither(t *testing.T) {
 }
 
 func TestHostBehindACulpritFollowsTheMeshOrPages(t *testing.T) {
+	tooltest.Slow(t)
 	for _, clockError := range []time.Duration{0, time.Hour} {
 		w := newWorld(t, five+" a-f b-f e-leaf")
 		for _, h := range w.Hosts {

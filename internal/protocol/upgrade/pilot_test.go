@@ -55,6 +55,7 @@ func TestMeshGivesUpAReleaseThatLinksButSavesNoRound(t *testing.T) {
 }
 
 func TestRegionThatIsCutOffGoesBackAndFollowsOnceItIsJoinedAgain(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, square+" a-e b-e e-x x-y")
 	w.publish(w.sign("old", "new", 2*time.Second))
 	w.Run(time.Second)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestStandbysRepeatASummaryOnlyOnceTheActingHostIsGone(t *testing.T) {
+	tooltest.Slow(t)
 	body := outsider(8, 3)
 	body.Authorities[0].Openers = []core.HostID{0, 1, 2}
 	w := newWorld(t, body)

@@ -262,6 +262,7 @@ func TestAgentsThatStopWhileNoRoundIsHeldNeedAttention(t *testing.T) {
 }
 
 func TestAgentsThatHaveNeverListenedNeedAttention(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, outsider(8, 3))
 	for _, h := range w.Hosts {
 		w.thinks[h.ID] = time.Hour

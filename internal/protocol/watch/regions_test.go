@@ -72,6 +72,7 @@ func TestFarHostsHearOfRoundsAndAgentsOnlyWhileSomebodyLooksAtThem(t *testing.T)
 }
 
 func TestHostThatDiesIsDownInEveryRegionUnasked(t *testing.T) {
+	tooltest.Slow(t)
 	w := regional(t)
 	w.Hosts[3].Crash()
 	w.Run(10 * time.Second)
@@ -98,6 +99,7 @@ func TestRelaysThatDropAllButFloodsKeepNothingFromAWatcher(t *testing.T) {
 }
 
 func TestWatcherThatNoAnswerReachesSaysSo(t *testing.T) {
+	tooltest.Slow(t)
 	w := regional(t)
 	w.rounds(2)
 	w.drops(spur-1, func(*block.Packet) bool { return true })

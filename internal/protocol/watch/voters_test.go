@@ -103,6 +103,7 @@ func wantBorneOut(t *testing.T, ran time.Duration, borneOut bool) {
 }
 
 func TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt(t *testing.T) {
+	tooltest.Slow(t)
 	wantBorneOut(t, 3*time.Minute, true)
 	wantBorneOut(t, time.Second, false)
 }

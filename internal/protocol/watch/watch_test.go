@@ -21,6 +21,7 @@ import (
 type faults = map[core.HostID]watch.Faults
 
 func TestIdleHealthyMeshFloodsNothingAndBlamesNobodyOnSlowLinks(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring(8, 0)))
 	w.Link(2, 3).Delay = 1500 * time.Millisecond
 	w.Run(2 * time.Minute)
@@ -32,6 +33,7 @@ func TestIdleHealthyMeshFloodsNothingAndBlamesNobodyOnSlowLinks(t *testing.T) {
 }
 
 func TestDeadAndPausedHostsAreDownOnEveryHostAndThoseBehindThemAreNotBlamed(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring(12, 0)))
 	w.Hosts[4].Crash()
 	w.Hosts[8].Pause()
@@ -153,6 +155,7 @@ func TestFailingDiskAndSilentAgentsAreKnownEverywhereAndSlowAgentsAreNeither(t *
 }
 
 func TestHostWhoseRepliesNeverArriveKnowsThatItIsNotCounted(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring(7, 3)))
 	gatherer := w.Hosts[5].Node.Gather
 	reply := gatherer.Reply
@@ -361,6 +364,7 @@ func TestRoundsThatFailNowAndThenAreNoticedAndOneOutageIsNot(t *testing.T) {
 }
 
 func TestHostThatWasPausedOrCutOffBlamesNobodyForTheRoundsThatItMissed(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring(7, 3)+" h6-leaf"))
 	w.rounds(1)
 	w.thinks[3], w.thinks[4] = time.Hour, time.Hour // So the missing ballots could have changed each tally.

@@ -16,7 +16,7 @@ func Sweep(sample, all int) int {
 	return sample
 }
 
-// Slow leaves out of `go test -short` a test that starts another program, or takes over 0.3 s.
+// Slow leaves out of `go test -short` a test that starts another program, or takes over 0.15 s.
 func Slow(t testing.TB) {
 	if testing.Short() {
 		t.Skip("go test runs it without -short")

@@ -157,6 +157,7 @@ func TestKernelGivesUpACommandWhileTheGatewayIsPaused(t *testing.T) {
 }
 
 func TestFailedWriteSaysWhetherItCanHaveTaken(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRig(t, patient)
 	out := r.coil(3)
 	r.run()

@@ -104,6 +104,7 @@ func (s *farSite) commandAll(closes bool, validFor time.Duration) int {
 }
 
 func TestLargeDistantSiteTakesEveryCommandOfAnOrderJustAfterALogin(t *testing.T) {
+	tooltest.Slow(t)
 	for name, limits := range map[string]packets.Properties{
 		"no limits":     {},
 		"20 at once":    {ReceiveMaximum: new(uint16(20))},

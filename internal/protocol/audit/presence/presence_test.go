@@ -100,6 +100,7 @@ func TestRestartOnAFullDiskWithTheClockSetBackRaisesNoAlarm(t *testing.T) {
 }
 
 func TestHostPausedBeforeItHearsOfItsEarlierLifeRaisesNoAlarm(t *testing.T) {
+	tooltest.Slow(t)
 	for after := time.Duration(0); after < 10*time.Millisecond; after += 500 * time.Microsecond {
 		mesh := start()
 		b := mesh.Host("b")

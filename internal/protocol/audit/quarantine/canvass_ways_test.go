@@ -8,10 +8,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Host c has a new disk, and the word of d, which is then convicted. It needs that of a and of b, which both lead to.
 func TestBlankHostAsksNobodyThroughAWitnessThatIsConvicted(t *testing.T) {
+	tooltest.Slow(t)
 	for seed := range uint64(8) {
 		mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c b-d c-d"), Seed: seed})
 		a, b, c, d := mesh.Host("a"), mesh.Host("b"), mesh.Host("c"), mesh.Host("d")

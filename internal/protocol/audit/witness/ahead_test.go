@@ -69,6 +69,7 @@ func (b *farBranch) Record(height uint64) []byte {
 }
 
 func TestCheckpointFromFarAheadEndsNoAudits(t *testing.T) {
+	tooltest.Slow(t)
 	challenges := func(ahead bool) (count int) {
 		w, f, a := busyRing(t)
 		w.Run(5 * time.Second)
@@ -185,6 +186,7 @@ func TestHostThatAnswersForBlocksFarAheadIsSuspectToItsHonestNeighbour(t *testin
 }
 
 func TestCheckpointsOutOfOrderMakeNoHonestHostSuspect(t *testing.T) {
+	tooltest.Slow(t)
 	w, f, a := busyRing(t)
 	var checkpoints []block.Header
 	keepCheckpoints(f, &checkpoints)

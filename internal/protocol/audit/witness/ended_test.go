@@ -167,6 +167,7 @@ func TestBurstOfFramesHidesNoFork(t *testing.T) {
 
 // Only a can see the fork in b's heads. The relay x drops those, and lets b hear a, so that b suspects nothing.
 func TestRelayThatDropsHeadsInOneDirectionHidesNoFork(t *testing.T) {
+	tooltest.Slow(t)
 	for _, c := range []struct {
 		resets int
 		apart  time.Duration

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // newSpurs returns a hub, which is host 0, with three thin spurs and one thick link.
@@ -76,6 +77,7 @@ func TestFalsifiedLogOfAnIdleHostOnAThinSpurComesOutWithItsFirstMessage(t *testi
 }
 
 func TestFalsifiedLogOfAHostOnARestingSpurComesOutWithinItsStatedTime(t *testing.T) {
+	tooltest.Slow(t)
 	for began := 20 * time.Second; began < 2*pace.RestPeriod; began += 9 * time.Second {
 		w := newSpurs(t)
 		for _, h := range w.Hosts {
@@ -100,6 +102,7 @@ func tail() (edges string) {
 }
 
 func TestHubThatCheatsOnlyTowardsAThinSpurIsConvictedThere(t *testing.T) {
+	tooltest.Slow(t)
 	w := newSpurs(t, tail())
 	w.stream(0, 1, 10)
 	w.Run(time.Second)
@@ -111,6 +114,7 @@ func TestHubThatCheatsOnlyTowardsAThinSpurIsConvictedThere(t *testing.T) {
 }
 
 func TestWitnessesLieBehindThinLinksOnlyWhereOthersAreTooFew(t *testing.T) {
+	tooltest.Slow(t)
 	for _, more := range []string{"", tail()} {
 		m := newSpurs(t, more).Chain.Latest()
 		for host := range core.HostID(len(m.Hosts)) {

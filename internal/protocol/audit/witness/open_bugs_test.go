@@ -9,6 +9,7 @@ import (
 )
 
 func TestForkIsProvedThoughTheNeighbourThatSawItRestartsAtOnce(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "KS7", "the fork stayed hidden")
 	restartAfterAFork(t, 500*time.Millisecond, 1, false)
 }

@@ -159,6 +159,7 @@ func TestFalsifiedLogIsProvedBusyOrQuiet(t *testing.T) {
 }
 
 func TestFalsifiedLogIsProvedWhereOnlyHeartbeatsPass(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring), 1)
 	for _, host := range w.Hosts {
 		host.Do(func(n *node.Node) { n.Watch.Start() })
@@ -201,6 +202,7 @@ func (l flipping) Record(height uint64) []byte {
 }
 
 func TestDamagedLogAndRefusedAuditsAreSuspicionThatFades(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring), 1)
 	f, a, b := w.Host("f"), w.Host("a"), w.Host("b")
 	w.chatter(20*time.Millisecond, w.around(a.ID)...)
@@ -254,6 +256,7 @@ func TestSearchesForPartnersKeepToAFixedShare(t *testing.T) {
 }
 
 func TestLiesOfEveryKindConvictOnlyThoseWhoVouch(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout("a-b b-c c-d d-e e-f f-a b-e c-f"), 1)
 	for _, link := range w.Chain.Latest().Links {
 		w.Link(link.A, link.B).BytesPerSecond = 100_000

@@ -158,6 +158,7 @@ func TestSessionsKeepTheirOrderAndOldOnesAreForgotten(t *testing.T) {
 }
 
 func TestAbsentAgentDoesNotHoldUpItsNeighbourOnTheHost(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newCrowd()
 	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
 	large := string(make([]byte, mailbox.MaxBytes))

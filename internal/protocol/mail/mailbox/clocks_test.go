@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // newWatchedRing has hosts that tell each other their clocks all the time, and the agent here on c.
@@ -216,6 +217,7 @@ func TestDisputedClockAtTheReceiversRebootEndsNoMessageThatItsSenderHolds(t *tes
 
 // The backup is from a start at which the host took its own clock for slow. No other disk knows of the life that it gave itself.
 func TestBackupFromAStartAmongFastClocksOvertakesNothing(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		greets, restarts, arrives, forgets bool
 		want                               []string
@@ -283,6 +285,7 @@ func startAmongFastClocks() (mesh *sim.Mesh, a *sim.Host, k *keeper) {
 
 // Each start raises the life, or goes on from one that was raised.
 func TestRaisedLivesOfOneDiskMakeNoGap(t *testing.T) {
+	tooltest.Slow(t)
 	for _, own := range []time.Duration{0, -10 * time.Second, to1970} {
 		mesh, a, k := startAmongFastClocks()
 		if own != 0 {

@@ -54,6 +54,7 @@ func overfillPath(t *testing.T, size int) {
 
 // The payloads fit in the link. A packet for each, with its headers and its answer, does not.
 func TestSmallMessagesShareAPacketOnAFullLink(t *testing.T) {
+	tooltest.Slow(t)
 	const expiry = 6 * time.Second
 	w := newWorld(t, "a-x b-x c-x e-x x-y y-d", 1)
 	w.Link(w.Host("x").ID, w.Host("y").ID).BytesPerSecond = 25_000
@@ -159,6 +160,7 @@ func TestSteadyFlowIsNotRefusedInABriefSqueeze(t *testing.T) {
 
 // The path has room for all, and a round trip that varies as on busy hosts. So far it has carried only what it was given.
 func TestLargeMessagesInALightFlowLeadToNoRefusalOnASlowPath(t *testing.T) {
+	tooltest.Slow(t)
 	for large, expiry := range map[int]time.Duration{1: 8 * time.Second, 3: 30 * time.Second} {
 		w := newWorld(t, "a-b b-c", 1)
 		link := w.Link(w.Host("b").ID, w.Host("c").ID)
@@ -174,6 +176,7 @@ func TestLargeMessagesInALightFlowLeadToNoRefusalOnASlowPath(t *testing.T) {
 }
 
 func TestPathIsNotCalledFullBeforeItHasAnsweredTheBacklog(t *testing.T) {
+	tooltest.Slow(t)
 	const expiry = 6 * time.Second
 	for delay, size := range map[time.Duration]int{20 * time.Millisecond: 50 << 10, 150 * time.Millisecond: 100 << 10} {
 		for seed := range 3 {

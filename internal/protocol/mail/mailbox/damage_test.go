@@ -71,6 +71,7 @@ func loseRow(h *sim.Host, table core.Table, row int, others ...core.Table) {
 }
 
 func TestRowThatTheStoreDropsFromTheInboxLosesNothingAndKeepsTheOrder(t *testing.T) {
+	tooltest.Slow(t)
 	for lost := range 10 {
 		mesh := newCrowd()
 		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
@@ -159,6 +160,7 @@ func TestMessageWithinOneHostIsNeverAcknowledged(t *testing.T) {
 }
 
 func TestQueuedMessageWhoseRowIsLostComesIfItIsSentAgainAndIsOtherwiseAGap(t *testing.T) {
+	tooltest.Slow(t)
 	for name, each := range map[string]struct {
 		next func(*sim.Host)
 		want []string
@@ -538,6 +540,7 @@ func TestDamageToBothRowsOfAnEntryLosesNothingAndKeepsTheOrder(t *testing.T) {
 
 // The agent's batches differ from those whose payloads are lost, and there are more of those than an inbox keeps apart.
 func TestLargeBacklogOutlivesTheLossOfAllItsKeys(t *testing.T) {
+	tooltest.Slow(t)
 	const count = 3000
 	mesh := newCrowd()
 	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)

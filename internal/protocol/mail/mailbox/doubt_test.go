@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestReceiverWithoutACursorIsServedAtOnceAndToldOfPossibleRepeats(t *testing.T) {
@@ -262,6 +263,7 @@ func TestMessagesThatNobodySendsAgainBecomeAGapBeforeTheyExpire(t *testing.T) {
 
 // The restart finds one session waiting for its messages under a new key, and another that a reader had, still on the disk.
 func TestRestartMakesNoGapBehindMessagesThatAReaderHad(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newCrowd()
 	a, c := mesh.Host("a"), mesh.Host("c")
 	holdUnconfirmed(mesh, c)

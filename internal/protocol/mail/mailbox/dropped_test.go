@@ -30,6 +30,7 @@ func moveToAHostThatIsDown(t *testing.T) (mesh *sim.Mesh, a, b, c *sim.Host) {
 }
 
 func TestMessageThatAMovedReceiverLeftBehindComesOrIsAGap(t *testing.T) {
+	tooltest.Slow(t)
 	for name, each := range map[string]struct {
 		lost, newKey, restarts, again bool
 		want                          string
@@ -145,6 +146,7 @@ func TestFormerHostEndsNoSessionThatMayBeInUse(t *testing.T) {
 }
 
 func TestGapBehindAMovedReceiverComesAheadOfLaterMessages(t *testing.T) {
+	tooltest.Slow(t)
 	for _, disk := range []string{"new", "with the first consumed", "with the first waiting"} {
 		for _, expiry := range []time.Duration{long, 2 * time.Second} {
 			for _, oldHostRestarts := range []bool{false, true} {

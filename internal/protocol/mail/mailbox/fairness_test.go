@@ -79,6 +79,7 @@ func newManyAgents() *sim.Mesh {
 }
 
 func TestAgentsThatFillTheOutboxLeaveRoomForTheRest(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newManyAgents()
 	a := mesh.Host("a")
 	mesh.Host("b").Crash()
@@ -111,6 +112,7 @@ func TestAgentsThatFillTheOutboxLeaveRoomForTheRest(t *testing.T) {
 }
 
 func TestAbsentAgentsLeaveRoomInTheInboxForOneThatReads(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newManyAgents()
 	a, b, large := mesh.Host("a"), mesh.Host("b"), string(make([]byte, mailbox.MaxBytes))
 	for n := range mailbox.AgentID(80) {

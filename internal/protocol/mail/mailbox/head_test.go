@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // holder is a program on Exchange that keeps its deliveries when it connects again, and confirms them when it is told to.
@@ -71,6 +72,7 @@ func backUpQueued(t *testing.T, mesh *sim.Mesh, h *sim.Host, stream mailbox.Stre
 
 // Tags are random, so each number of restarts draws anew which of two lives has the higher.
 func TestBackupOvertakesNothingThoughAHostForgotWhatItsReceiverHeld(t *testing.T) {
+	tooltest.Slow(t)
 	for restarts := range 16 {
 		mesh := newCrowd()
 		a, h := mesh.Host("a"), &holder{host: mesh.Host("c"), names: restarts%2 == 0}

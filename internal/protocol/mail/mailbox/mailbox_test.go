@@ -313,6 +313,7 @@ func TestFlowLeavesARelayThatDropsOneWay(t *testing.T) {
 }
 
 func TestSlowLinkIsFilledButNotFlooded(t *testing.T) {
+	tooltest.Slow(t)
 	const rate = 3_000_000 / 8
 	w := newWorld(t, "a-b b-c", 1)
 	a, b, c := w.agent("a"), w.agent("b"), w.agent("c")

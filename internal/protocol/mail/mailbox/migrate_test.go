@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // withRows returns a disk with the rows that a release wrote to the one of some name.
@@ -76,6 +77,7 @@ func TestRowsOfFormatVersion2LoseAndRepeatNothing(t *testing.T) {
 // The release of format version 4 wrote these rows, and the cursor. Host a queued "stale" and was backed up. On a new disk, and under a slow
 // clock, it sent "consumed", which was, then "first" and one that expired. After a restart it sent "second", and was cut off with "queued".
 func TestRowsAndCursorOfFormatVersion4OpenWhole(t *testing.T) {
+	tooltest.Slow(t)
 	for name, each := range map[string]struct {
 		sender, receiver string
 		want             []string

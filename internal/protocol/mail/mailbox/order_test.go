@@ -105,6 +105,7 @@ func TestNewKeyFollowsTheOldWhateverTheirClocksSaid(t *testing.T) {
 }
 
 func TestAcknowledgedMessageKeepsItsPlaceThoughItsSenderLosesDiskAndKey(t *testing.T) {
+	tooltest.Slow(t)
 	for wait, want := range map[time.Duration][]string{3 * time.Second: {"open", "close"}, 20 * time.Second: {"gap", "close"}} {
 		for _, restarted := range []bool{false, true} {
 			mesh := newCrowd()

@@ -22,6 +22,7 @@ func offer(w *world, d time.Duration) {
 
 // Timers also ring late on a machine that has a fifth of its time to spare, so they are no reason to refuse.
 func TestOverloadedHostSlowsItsAgentsAndRefusesNothingThatItCanCarry(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, "a-b", 1)
 	for _, overload := range []time.Duration{pace.MaxOverload * 3 / 4, pace.MaxOverload, 0} {
 		w.Host("a").Overload, w.Host("a").Saturated = overload, overload > 0
@@ -85,6 +86,7 @@ func (d *countingDisk) Put(table core.Table, key, value []byte) {
 }
 
 func TestOnlyItsSendersHostWritesAMessageThatIsSoonConsumed(t *testing.T) {
+	tooltest.Slow(t)
 	for _, overload := range []time.Duration{0, pace.MaxOverload / 2} {
 		w := newWorld(t, "a-b", 1)
 		var disks []*countingDisk
@@ -128,6 +130,7 @@ func TestStreamFillsAFastLinkBetweenNeighbours(t *testing.T) {
 }
 
 func TestStreamKeepsItsRateThroughRelays(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, "a-x x-y y-b", 1)
 	for _, link := range w.Chain.Latest().Links {
 		w.Link(link.A, link.B).BytesPerSecond = 100_000_000 / 8
@@ -201,6 +204,7 @@ func TestFlowKeepsItsRateThroughHubsThatPutRoundsFirst(t *testing.T) {
 }
 
 func TestLadenHostsStillMakeGoodUseOfAFullLink(t *testing.T) {
+	tooltest.Slow(t)
 	const expiry = 30 * time.Second
 	w, link := chain(t)
 	lade(w)

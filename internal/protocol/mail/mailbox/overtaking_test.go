@@ -7,12 +7,14 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The short ways pass searches alone. When the long way slows down, a search with the oldest segment overtakes
 // the later ones, which then arrive with old serials and new bytes. One of them is lost, so that the receiver's
 // acknowledgements grow longer than the headers of the packets that they answer.
 func TestSegmentsThatASearchOvertookArriveWhole(t *testing.T) {
+	tooltest.Slow(t)
 	edges := "a-b b-d a-c c-d a-h0 h5-d"
 	for i := range 5 {
 		edges += fmt.Sprintf(" h%d-h%d", i, i+1)

@@ -305,6 +305,7 @@ func TestRepeatedAnswersSlanderNoRelay(t *testing.T) {
 
 // The short ways pass a packet that comes after a pause, as a try does, and so seem to work each time that they are tried.
 func TestFlowLeavesRelaysThatPassOnlyItsTries(t *testing.T) {
+	tooltest.Slow(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, "a-b b-d a-c c-d a-e e-d a-f f-d a-p p-q q-r r-s s-t t-u u-v v-d", seed)
 		a, d := w.agent("a"), w.agent("d")

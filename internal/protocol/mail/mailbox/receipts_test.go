@@ -176,6 +176,7 @@ func TestSenderWhoseHostLosesItsDiskLaterIsStillToldWhatWasConsumed(t *testing.T
 }
 
 func TestCursorAloneTellsOfTheMessagesBetweenItsLastGaps(t *testing.T) {
+	tooltest.Slow(t)
 	mesh, want := confirmUnheard(t, true)
 	if got := consumedOf(mesh); len(got) < 2048 || !slices.Equal(got, want[len(want)-len(got):]) {
 		t.Errorf("%d of %d messages are called consumed", len(got), len(want))

@@ -87,6 +87,7 @@ func TestMessageThatIsAcknowledgedAfterAPauseKeepsItsExpiry(t *testing.T) {
 }
 
 func TestAcknowledgedMessageFollowsAnEarlierOneAcrossManyLivesThatExpired(t *testing.T) {
+	tooltest.Slow(t)
 	for _, restarted := range []bool{false, true} {
 		mesh := newCrowd()
 		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
@@ -106,6 +107,7 @@ func TestAcknowledgedMessageFollowsAnEarlierOneAcrossManyLivesThatExpired(t *tes
 }
 
 func TestCursorManyLivesAheadOfItsConfirmsGetsTheRest(t *testing.T) {
+	tooltest.Slow(t)
 	for _, c := range []struct{ names, losesDisk bool }{{false, false}, {true, false}, {true, true}} {
 		mesh := newCrowd()
 		a, h := mesh.Host("a"), &holder{host: mesh.Host("c"), names: c.names}

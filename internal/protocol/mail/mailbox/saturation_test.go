@@ -61,6 +61,7 @@ func TestBacklogOnALongEmptyPathLeadsToNoRefusal(t *testing.T) {
 
 // Both flows come from one host, and so share one queue at the relay.
 func TestBulkFlowLeavesLittleInTheWayOfItsHostsOthers(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, "a-b b-x x-c x-d", 1)
 	w.Link(w.Host("b").ID, w.Host("x").ID).BytesPerSecond = 3_000_000 / 8
 	w.agent("a").sendMany(w.agent("c"), 100, 64<<10, long)
@@ -178,6 +179,7 @@ func TestNoMessageIsCalledUndeliverableBeforeItsExpiry(t *testing.T) {
 
 // A burst may take half of the expiry. A flow that stays behind must keep time in hand, for a path that fails.
 func TestFlowThatStaysBehindKeepsAShorterBacklogThanABurst(t *testing.T) {
+	tooltest.Slow(t)
 	const expiry = 8 * time.Second
 	w, link := chain(t)
 	link.BytesPerSecond = 40_000
@@ -203,6 +205,7 @@ func TestBurstOnAPathThatWasLatelyFullIsRefusedAtOnce(t *testing.T) {
 
 // The burst's first packet takes so long that its path times out, and is then heard again.
 func TestBurstGainsNoCreditByAFalseOutage(t *testing.T) {
+	tooltest.Slow(t)
 	const expiry = 8 * time.Second
 	for size := 11_000; size <= 14_000; size += 1000 {
 		w, link := chain(t)

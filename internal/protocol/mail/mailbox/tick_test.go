@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 type syncCounter struct {
@@ -23,6 +24,7 @@ func (d *syncCounter) Sync(done func(error)) {
 }
 
 func TestBusyHostQueuesPromptMessagesSoonInFewSyncs(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := sim.New(sim.Options{Body: sim.Layout("a-b")})
 	mesh.Run(time.Second)
 	a := mesh.Host("a")

@@ -152,6 +152,7 @@ func hang(h *sim.Host) (end func()) {
 }
 
 func TestWithheldReceiptComesHoweverTheHangEnds(t *testing.T) {
+	tooltest.Slow(t)
 	for name, end := range map[string]func(a, c *sim.Host, before *sim.Disk, mend func()){
 		"the disk is back":                func(_, _ *sim.Host, _ *sim.Disk, mend func()) { mend() },
 		"it has lost the confirm":         func(_, c *sim.Host, before *sim.Disk, _ func()) { restart(c, before) },

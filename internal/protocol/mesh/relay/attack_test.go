@@ -111,6 +111,7 @@ func TestReplaysAreDroppedAtTheFirstHonestHost(t *testing.T) {
 }
 
 func TestReplaysOlderThanAnyCacheAreDroppedToo(t *testing.T) {
+	tooltest.Slow(t)
 	m := newMesh(t, "a-b b-c")
 	var old []block.Packet
 	m.alter(func(p *block.Packet) { old = append(old, *p) })

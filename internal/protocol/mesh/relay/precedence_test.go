@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func isVote(d delivery) bool { return d.Class == core.ClassRound }
@@ -41,6 +42,7 @@ func TestSignedVoteIsReadBeforeTheMessagesOfItsFrameAndOfOtherLinks(t *testing.T
 }
 
 func TestSignedVoteWaitsForNoJunkButAFrameOnItsOwnLink(t *testing.T) {
+	tooltest.Slow(t)
 	const votes, gap, junkSize, fullFrame = 50, 10 * time.Millisecond, 1400, 32 << 10
 	// play returns the longest time that a vote took, and the most junk that b signed for together with one.
 	play := func(junk func(*mesh)) (slowest time.Duration, mostJunk int) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // nearShare returns a near host's part of a full link. The far hosts all come by one link, and the near one has a link to itself.
@@ -38,6 +39,7 @@ func nearShare(t *testing.T, far int) float64 {
 }
 
 func TestOriginsShareAFullLinkEquallyUpToABoundForOneNeighbour(t *testing.T) {
+	tooltest.Slow(t)
 	for far, want := range map[int]float64{7: 1.0 / 8, 40: 1.0 / 17} {
 		if share := nearShare(t, far); share < 0.8*want || share > 1.5*want {
 			t.Errorf("beside %d far hosts the near one had %.3f of the link, want about %.3f", far, share, want)

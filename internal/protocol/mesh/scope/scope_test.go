@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // regional gives a topology authorities whose voters are the hosts nearest to the opener.
@@ -56,6 +57,7 @@ func TestEachRingJoinsAllMembersAndHoldsTheOneBefore(t *testing.T) {
 }
 
 func TestTheFirstRingDoesNotGrowWithTheMesh(t *testing.T) {
+	tooltest.Slow(t)
 	for _, topology := range []string{"grid300.csv", "grid1951.csv", "grid8387.csv"} {
 		s := scope.New(regional(t, topology, 5, 60))
 		for id := range manifest.AuthorityID(5) {

@@ -103,6 +103,7 @@ func TestEveryRoundIsSavedFromTheThirdPeriodAfterAStall(t *testing.T) {
 }
 
 func TestAllSlotsAreUsedSoonAfterTheProcessorsAreBack(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		m.run(20)
 		m.speed = 3
@@ -177,6 +178,7 @@ func TestAuthorityThatSeldomProposesDoesNotWait(t *testing.T) {
 }
 
 func TestIdleMeshForgetsAnOverloadWithoutARoundToShowThat(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		m.run(20)
 		for _, a := range m.authorities {
@@ -256,6 +258,7 @@ func TestProposalsThatWaitForTheLastPeriodsWorkShowAnOverload(t *testing.T) {
 
 // Each period opens a little later than the last, and no review comes before that.
 func TestLateReviewsStillSeeWhatWasOpened(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		m.run(12)
 		m.timerLag = period / 8
@@ -269,6 +272,7 @@ func TestLateReviewsStillSeeWhatWasOpened(t *testing.T) {
 }
 
 func TestOneSlowPeriodOfAnOverloadedMeshLeavesMostOfItsShare(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		m.run(12)
 		m.speed = 0.2

@@ -11,6 +11,7 @@ import (
 
 // Messages fill what time the rounds leave. A quarter of the authorities are cut off, and the others' rounds only just fit.
 func TestFullHostsLeaveNoSlotOutWhileMostRoundsAreSaved(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(40), func(t *testing.T, m *machine) {
 		m.speed, m.otherUse, m.delay = 10, 1, 1400*time.Millisecond
 		for _, a := range m.authorities[30:] {

@@ -4,11 +4,14 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func noRounds(span) bool { return true }
 
 func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
+	tooltest.Slow(t)
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c, given := cursor{places: []place{placeAt(3, 1000)}}, map[uint64]bool{}

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // No agent votes, so each round runs for longer than the pause between two reads.
 func TestFormerVotersFollowerGetsASlowRoundSoonAfterItIsSaved(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, func(a *manifest.Authority) { a.Deadline = 20 * time.Second })
 	r.amend(func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 1, 2, 4} })
 	r.Run(time.Minute)

@@ -99,6 +99,7 @@ func TestNewFollowerGetsTheOutcomeOfARoundThatWasOverdue(t *testing.T) {
 }
 
 func TestStreamGetsTheOutcomeOfARoundOfWhichItsHostHearsLate(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "e"} {
 		r := newRoamer(t, nil)
 		r.Host(host).Crash()
@@ -117,6 +118,7 @@ func TestStreamGetsTheOutcomeOfARoundOfWhichItsHostHearsLate(t *testing.T) {
 }
 
 func TestNewFollowerIsToldIfTheRoundThatWasOverdueIsPrunedWhileItIsAway(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	open := r.leaveOpen()
 	r.want("e")
@@ -190,6 +192,7 @@ func TestFollowerIsToldOfAPrunedRoundThatNoLaterMotionNames(t *testing.T) {
 }
 
 func TestFollowerOnAHostThatIsNoVoterGetsAFailureInASlotThatReadEmpty(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.want("e")
 	r.Partition(0)
@@ -283,6 +286,7 @@ func TestNewFollowerGetsARoundThatWasOverdueThoughItEndsBeforeItsHostHearsOfIt(t
 
 // Host d was down for the later rounds, and still holds the earlier ones, which the others have pruned too.
 func TestCursorPastAGapStillAwaitsTheRoundsThatItsHostHeld(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.want("d")
 	owed := []uint64{r.save(0, "first"), r.save(0, "second")}
@@ -325,6 +329,7 @@ func TestFollowerGetsAPrunedTallyThatOneVoterHasYetToDelete(t *testing.T) {
 
 // The follower gets the middle round from host d, which has missed the first.
 func TestGapWithoutArchiversReachesOverNoTallyThatTheFollowerHas(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.want("d")
 	r.Host("d").Node.Env.Ports[core.PortHistory] = func(core.Packet) {}

@@ -11,6 +11,7 @@ import (
 )
 
 func TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOfIt(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.Partition(0)
 	r.Partition(4)

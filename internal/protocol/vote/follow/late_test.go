@@ -92,6 +92,7 @@ func TestStreamGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
 }
 
 func TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersLoseTheirDisksBeforeItsHostHearsOfIt(t *testing.T) {
+	tooltest.Slow(t)
 	if !getsOverdueRoundAfterTheVotersRestart(t, func(voter *sim.Host) { voter.Disk = sim.NewDisk() }) {
 		t.Error("the follower never got the outcome")
 	}

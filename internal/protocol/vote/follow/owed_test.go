@@ -180,6 +180,7 @@ func TestStreamOnAnArchiverGetsWhatThatRefills(t *testing.T) {
 }
 
 func TestFollowerOnAnArchiverWithNoStoreGetsPrunedRounds(t *testing.T) {
+	tooltest.Slow(t)
 	r := newArchivedRoamer(t)
 	r.want("f")
 	r.awaitPruning(r.save(0, "pruned"))

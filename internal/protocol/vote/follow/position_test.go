@@ -145,6 +145,7 @@ func addSouth(b *manifest.Body) {
 }
 
 func TestCursorGetsAllRoundsOfAnAuthorityThatWasAddedWhileItWasAway(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "e"} {
 		r := newRoamer(t, nil)
 		r.want(host)
@@ -155,6 +156,7 @@ func TestCursorGetsAllRoundsOfAnAuthorityThatWasAddedWhileItWasAway(t *testing.T
 }
 
 func TestCursorKeepsItsPlaceOnAHostThatLacksTheManifest(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.Partition(3)
 	r.amend(addSouth)
@@ -180,6 +182,7 @@ func TestCursorKeepsThePlacesThatAFollowLeavesOut(t *testing.T) {
 }
 
 func TestAgentThatWasAwayGetsTheRoundsOfTheTermsInWhichItVoted(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.interest.IsAgent, r.interest.Agent = true, 4
 	r.save(0, "before")
@@ -215,6 +218,7 @@ func TestCursorGetsEachOutcomeOnceOnAHostThatIsNoVoter(t *testing.T) {
 }
 
 func TestCursorThatBeganOnAFastHostMissesNoRound(t *testing.T) {
+	tooltest.Slow(t)
 	for name, restart := range map[string]bool{"running": false, "starting": true} {
 		t.Run(name, func(t *testing.T) {
 			r := newRoamer(t, nil)
@@ -237,6 +241,7 @@ func TestCursorThatBeganOnAFastHostMissesNoRound(t *testing.T) {
 }
 
 func TestSlowClockWindsNoCursorBack(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "e"} {
 		r := newRoamer(t, nil)
 		r.Run(5 * time.Minute)

@@ -128,6 +128,7 @@ func TestOnlyTheSlowestThinkersFloodAndEachOnlyOnce(t *testing.T) {
 }
 
 func TestDeadVotersCostOnlyAFewListsARound(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid118.csv", sized(1, 30, 1)...)
 	p.run()
 	for _, voter := range p.voters[0][15:] {
@@ -271,6 +272,7 @@ func TestUnsignedCallsAndJunkAreIgnored(t *testing.T) {
 }
 
 func TestVoterThatOnlyARemovedHostReachesKeepsItsVote(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid30.csv", sized(1, 30, 1)...)
 	victim := p.voters[0][slices.IndexFunc(p.voters[0], func(v core.HostID) bool {
 		around := p.Graph.Neighbours(int(v))
@@ -289,6 +291,7 @@ func TestVoterThatOnlyARemovedHostReachesKeepsItsVote(t *testing.T) {
 
 // Each step takes longer than the timeout's cap here, and nothing is lost.
 func TestTreeThatIsStillDeliveringIsLeftAlone(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid300.csv", sized(1, 150, 1)...)
 	for _, edge := range p.Graph.Edges() {
 		p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay *= 20

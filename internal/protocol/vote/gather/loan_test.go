@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // takenOver has a find its way round the dropper x, by y, and then leaves the rounds to its standby b.
@@ -52,6 +53,7 @@ func TestBorrowedTreeThatFailsCostsOneTimeout(t *testing.T) {
 
 // Suspicions fade within seconds, but droppers stay.
 func TestOpenerPaysNoSecondTimeoutForTheSameDroppers(t *testing.T) {
+	tooltest.Slow(t)
 	p := newFork()
 	p.run()
 	before := p.stats().Retries

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // newSlowFork is newFarFork with steps of about 160 ms.
@@ -43,6 +44,7 @@ func TestRelayThatDiesInARoundOfASlowMeshStartsNoFlood(t *testing.T) {
 }
 
 func TestTreesThatGoRoundDeadHubsOfALargeMeshMayBeSlowerThanTheLast(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid118.csv", sized(1, 60, 1)...)
 	p.delayLinks(8 * time.Millisecond)
 	p.run()

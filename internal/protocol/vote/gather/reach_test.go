@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // region is a mesh in which a opens for seven voters. Some lie behind a hub, which it reaches by x, by y and z, or the long way through another region.
@@ -252,6 +253,7 @@ func TestCloseVoteGetsTheBallotThatOnlyAnotherRegionCanBring(t *testing.T) {
 }
 
 func TestMinorityThatItsRegionCutsOffKeepsItsOutcomesAndRegainsItsVote(t *testing.T) {
+	tooltest.Slow(t)
 	for _, all := range []bool{false, true} {
 		r := newRegion(t, 1)
 		r.mustTell()

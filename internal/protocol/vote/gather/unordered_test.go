@@ -10,10 +10,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // One authority keeps to the foot of a ladder. Its voters vote in another too, which reaches far up, past a backup link.
 func TestRepliesThatShareABundleTakeNoBackupOfEachOthersRegions(t *testing.T) {
+	tooltest.Slow(t)
 	edges := "l0-r0"
 	for i := 1; i < 40; i++ {
 		edges += fmt.Sprintf(" l%d-l%d r%d-r%d l%d-r%d", i-1, i, i-1, i, i, i)

@@ -194,6 +194,7 @@ func (d inReserve) Err() error {
 }
 
 func TestArchivingAndPruningWorkWhenEveryVotersDiskIsFull(t *testing.T) {
+	tooltest.Slow(t)
 	full := false
 	w := (&world{t: t, prepare: func(n *node.Node) {
 		n.Rounds.History.KeepFor = 2 * time.Minute

@@ -101,6 +101,7 @@ func TestTalliesFromBeforeAForkOutliveTheTermsOfTheLeftBranch(t *testing.T) {
 }
 
 func TestOldTermVotesOnOnceATermThatNeverBeganIsLeft(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	before, common := w.save(), w.Hosts[0].Chain
 	for _, h := range w.Hosts[4:7] {
@@ -178,6 +179,7 @@ func TestWhatHostsDidForALeftTermCountsForNoneWithItsNumber(t *testing.T) {
 }
 
 func TestVotersThatHandedOverToALeftTermNeedItsArchiveAndSaveNoneOfItsIDs(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	common := w.Hosts[0].Chain
 	w.amend(moveTo(1, true))

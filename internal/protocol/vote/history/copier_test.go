@@ -8,10 +8,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Host 0 has one neighbour that votes, which is silent. The other voters are all farther away.
 func TestSilentNeighbourDelaysACopyByOneWait(t *testing.T) {
+	tooltest.Slow(t)
 	body := sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6 h0-relay relay-h2")
 	body.Authorities[0].Voters = body.Authorities[0].Voters[:7]
 	w := newWorld(t, body)

@@ -141,6 +141,7 @@ func TestLastRoundOfATermReachesTheNewVoters(t *testing.T) {
 }
 
 func TestHistoryFollowsTwoMovesInARow(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(3))
 	slot := w.save()
 	w.install(moveTo(1, true))
@@ -151,6 +152,7 @@ func TestHistoryFollowsTwoMovesInARow(t *testing.T) {
 }
 
 func TestVotersThatReturnLearnWhatWasSavedMeanwhile(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	w.save()
 	w.amend(moveTo(1, true))
@@ -165,6 +167,7 @@ func TestVotersThatReturnLearnWhatWasSavedMeanwhile(t *testing.T) {
 }
 
 func TestHeirsAnswerForATermWhoseHostsAreGone(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	w.amend(moveTo(1, true))
@@ -190,6 +193,7 @@ func TestRetiredAuthoritysTalliesOutliveEveryDisk(t *testing.T) {
 }
 
 func TestFormerVotersWithNewDisksDenyNoTally(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	w.amend(moveTo(1, true))
@@ -242,6 +246,7 @@ func TestVotersThatLostTheirDisksTogetherSaveNoIDAgain(t *testing.T) {
 
 // Hosts 0 to 2 are the same in both runs, so they cannot vote in one and wait in the other.
 func TestTwoNewDisksWaitForADeadVoterAndNameItUntilItIsBackOrRevoked(t *testing.T) {
+	tooltest.Slow(t)
 	for name, savesUnseen := range map[string]bool{"it alone holds a tally": true, "it holds nothing more": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, layout(4, 4))
@@ -313,6 +318,7 @@ func TestNewVotersWaitForTheIDsOfPrunedRounds(t *testing.T) {
 }
 
 func TestArchiversThatReturnAsVotersKnowTheIDsThatTheyHold(t *testing.T) {
+	tooltest.Slow(t)
 	body := firstSiteAlone(2)
 	body.Archivers = []manifest.HostID{0, 1, 2}
 	w := newWorld(t, body)
@@ -331,6 +337,7 @@ func TestArchiversThatReturnAsVotersKnowTheIDsThatTheyHold(t *testing.T) {
 }
 
 func TestEarlierReleasesDiskVotesAtOnceAndFetchesWhatItLacks(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	w.amend(moveTo(1, true))
@@ -466,6 +473,7 @@ func TestShorterDeadlineLetsNoReadEndARunningRound(t *testing.T) {
 }
 
 func TestSavedSlotIsReadWhileTheNextTermsHostsAreDown(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(3))
 	slot := w.save()
 	for _, h := range w.Hosts[4:8] {
@@ -522,6 +530,7 @@ func TestHostThatStartedBeforeTheFirstTallyVotesOnItsGreetings(t *testing.T) {
 }
 
 func TestSlotOfAMiddleTermReadsEmptyInAListingThatBeginsInALostOne(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	first := w.save()
 	w.amend(moveTo(1, true))
@@ -542,6 +551,7 @@ func TestSlotOfAMiddleTermReadsEmptyInAListingThatBeginsInALostOne(t *testing.T)
 }
 
 func TestNewDiskVotesAfterAnUpgradeThoughTheFormerVotersAreOff(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	w.amend(moveTo(1, true))
@@ -591,6 +601,7 @@ func TestSlotsOfAStepOfAllClocksIntoThePastAreSoonEmpty(t *testing.T) {
 
 // The earlier release moved the authority and left its history behind.
 func TestUpgradedVotersSaveNoIDThatOnlyTheFormerOnesHold(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	w.amend(moveTo(1, true))

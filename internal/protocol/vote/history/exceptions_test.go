@@ -25,6 +25,7 @@ func (w *world) leaveOpen() uint64 {
 }
 
 func TestOpenSlotHoldsUpNoPruningAndStillCloses(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(4, 4))
 	before := w.save()
 	open := w.leaveOpen()
@@ -95,6 +96,7 @@ func TestArchiversThatCannotLearnWhereHistoryBeginsStillCopyIt(t *testing.T) {
 }
 
 func TestNewDiskLearnsOfAnOpenSlotBelowTheMark(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(4, 4))
 	w.save()
 	open := w.leaveOpen()

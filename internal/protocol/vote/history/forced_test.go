@@ -32,6 +32,7 @@ func TestForcedVotersThatRestartBeforeTheyHaveTheIDsStillVote(t *testing.T) {
 }
 
 func TestTermWhoseHostsNeverCameHoldsUpNoArchive(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	before := w.save() + 2
 	w.Run(10 * period)
@@ -52,6 +53,7 @@ func TestTermWhoseHostsNeverCameHoldsUpNoArchive(t *testing.T) {
 }
 
 func TestSlotFromBeforeATermWhoseHostsAreGoneReadsEmpty(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	w.Run(5 * period)

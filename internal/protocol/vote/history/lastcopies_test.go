@@ -119,6 +119,7 @@ func TestArchiversOfAnAuthorityWhoseVotersAreGoneAreNotBothRetired(t *testing.T)
 }
 
 func TestFormerArchiversAreRetiredOnlyOnceANewOneHasCopiedFromThem(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(8, 4)
 	body.Archivers = []manifest.HostID{4, 5}
 	w := newWorld(t, body)
@@ -276,6 +277,7 @@ func TestHalfOfTheVotersAreNotRetiredWhileAnotherHasANewDisk(t *testing.T) {
 }
 
 func TestArchiverThatMissedARetiredAuthoritysLastTallyDoesNotVouchForTheOther(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(7, 4)
 	body.Archivers = []manifest.HostID{4, 5}
 	w := newWorld(t, body)

@@ -39,6 +39,7 @@ func founding(name string, every time.Duration) func(*manifest.Body) {
 }
 
 func TestIDsOfAnAuthorityThatALeftBranchFoundedGoToItsNamesake(t *testing.T) {
+	tooltest.Slow(t)
 	for name, kept := range map[string][]func(*manifest.Body){
 		"with the same identifier": {founding("south", period)},
 		"with another period":      {founding("south", 2*period)},

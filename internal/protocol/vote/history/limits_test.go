@@ -24,6 +24,7 @@ func revokeArchivers(t *testing.T, hosts ...manifest.HostID) {
 func TestTallyOutlivesTheRevocationOfOneHolder(t *testing.T) { revokeArchivers(t, 4) }
 
 func TestTallyOutlivesTheRevocationOfAllItsHolders(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "UH7", "is archived")
 	revokeArchivers(t, 4, 5)
 }

@@ -257,6 +257,7 @@ func TestOnlyVoterOfALaterTermVotesAgainWithANewDisk(t *testing.T) {
 }
 
 func TestOnlyVoterThatIsRestoredFromBeforeItsStandbyWasNamedWaitsForIt(t *testing.T) {
+	tooltest.Slow(t)
 	for name, down := range map[string]bool{"up": false, "down": true} {
 		for _, wiped := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, wiped), func(t *testing.T) {

@@ -67,6 +67,7 @@ func TestRefillAsksAgainOfAKeeperThatWasCopying(t *testing.T) {
 }
 
 func TestStoresThatComeBackOneByOneAreNoLostHistory(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(5, 5))
 	w.save()
 	w.Run(3 * period)
@@ -83,6 +84,7 @@ func TestStoresThatComeBackOneByOneAreNoLostHistory(t *testing.T) {
 }
 
 func TestVotersWithNoStoresDenyNoHistory(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(5, 4))
 	slot := w.save()
 	for _, h := range w.Hosts[:4] {

@@ -286,6 +286,7 @@ func TestHostKeepsARecordThatTheOthersStillLack(t *testing.T) {
 }
 
 func TestPrunedIDsOutliveEveryDisk(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(4, 4)
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 100*time.Millisecond, time.Second
 	w := newWorld(t, body)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestNewVotersKnowWhatWasPrunedAfterTheMoveWasDrafted(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	drafted := sim.Epoch.Add(w.Now())
 	w.Run(5 * period)

@@ -52,6 +52,7 @@ func TestVoterWhoseClockAloneIsAheadPledgesNoSlotThatIsStillToCome(t *testing.T)
 }
 
 func TestClocksThatStayAheadForDaysLockNoVoterOut(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	w.save()
 	w.setClocks(5 * 365 * 24 * time.Hour)
@@ -63,6 +64,7 @@ func TestClocksThatStayAheadForDaysLockNoVoterOut(t *testing.T) {
 }
 
 func TestVoterWithANewDiskHelpsToCallOldSlotsEmptyAtOnce(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(4, 4))
 	unused := w.save() + 3
 	w.Run(30 * time.Minute)
@@ -89,6 +91,7 @@ func TestLoopOfReadsUsesNoCallOfTheRounds(t *testing.T) {
 }
 
 func TestEachAskerHasItsOwnShare(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(7, 4))
 	slot, served := w.save(), 0
 	var pester func()

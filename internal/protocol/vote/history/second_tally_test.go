@@ -56,6 +56,7 @@ func restoreAfterTheClocksGoBack(t *testing.T, voters int) {
 }
 
 func TestClocksThatGoBackBeforeARestoreFreeNoDatedID(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "K12", "and again in")
 	restoreAfterTheClocksGoBack(t, 4)
 }
@@ -186,6 +187,7 @@ func TestNewVotersTakeNoRestoredVotersWordForTheOldTerm(t *testing.T) {
 
 // Host 1 was installed first, and backed up before any other ran. Host 0 lies, and host 3 misses the first round.
 func TestBackupFromBeforeTheFirstQuorumMakesNoFounder(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(4, 4))
 	for _, h := range w.Hosts {
 		h.Unmake()

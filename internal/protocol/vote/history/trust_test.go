@@ -103,6 +103,7 @@ func TestSwappingOneArchiverSurvivesOneLostDisk(t *testing.T) {
 
 // Both archivers are stolen. Neither votes, and all four voters are honest. Agents take 300 ms to vote.
 func TestTwoArchiversStopNoRound(t *testing.T) {
+	tooltest.Slow(t)
 	for _, attack := range []bool{false, true} {
 		w := &world{t: t, saved: map[uint64]bool{}}
 		w.Mesh = sim.New(sim.Options{Body: withArchivers(), Seed: 1, Build: func(env *core.Env) *node.Node {

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func queued(agent manifest.AgentID, id string) *intake.Proposal {
@@ -130,6 +131,7 @@ func (o *ordering) fail(id string, urgent bool) {
 }
 
 func TestRetryNeverFollowsALaterProposalUnlessItsCallerWasTold(t *testing.T) {
+	tooltest.Slow(t)
 	for variant := range 8 {
 		restoreUrgent, shedUrgent, restart := variant&1 != 0, variant&2 != 0, variant&4 != 0
 		o := newOrdering(t)

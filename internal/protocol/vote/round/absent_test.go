@@ -8,9 +8,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestCloseVoteWaitsForNoVoterThatIsKnownToBeDown(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 10)
 	for _, h := range w.Hosts {
 		h.Do(func(n *node.Node) { n.Watch.Start() })
@@ -28,6 +30,7 @@ func TestCloseVoteWaitsForNoVoterThatIsKnownToBeDown(t *testing.T) {
 }
 
 func TestCloseVoteThatHasWaitedForTheDeadFloodsNoLaterStep(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 10)
 	for _, h := range w.Hosts {
 		h.Do(func(n *node.Node) { n.Watch.Start() })
@@ -46,6 +49,7 @@ func TestCloseVoteThatHasWaitedForTheDeadFloodsNoLaterStep(t *testing.T) {
 }
 
 func TestBusyOpenerWaitsNoLongerForTheDeadThanAnIdleOne(t *testing.T) {
+	tooltest.Slow(t)
 	took := func(overload time.Duration) time.Duration {
 		w := newWorld(t, 11)
 		w.delayLinks(120 * time.Millisecond)
@@ -64,6 +68,7 @@ func TestBusyOpenerWaitsNoLongerForTheDeadThanAnIdleOne(t *testing.T) {
 }
 
 func TestReportAloneCostsNoVoterItsSay(t *testing.T) {
+	tooltest.Slow(t)
 	for name, before := range map[string]func(*world){
 		"it answered the last round": func(w *world) { w.propose(0) },
 		"it missed a round long ago": func(w *world) {

@@ -22,6 +22,7 @@ func (w *world) voteYes(slot uint64) {
 }
 
 func TestRunningRoundIsKeptHoweverManyFollowIt(t *testing.T) {
+	tooltest.Slow(t)
 	body := sim.Layout(complete(4))
 	body.Authorities[0].Deadline = 400 * period
 	w := worldOf(t, sim.Options{Body: body})

@@ -39,6 +39,7 @@ func TestBallotsThatAreStillStreamingInAreWaitedFor(t *testing.T) {
 }
 
 func TestBallotsBehindALateQuorumAreWaitedForWhileTheLaterStepsFit(t *testing.T) {
+	tooltest.Slow(t)
 	if result := voteBehindALateQuorum(t, 11); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
@@ -222,6 +223,7 @@ func TestVoterThatIsOnlySlowIsWaitedForAfterASlowStart(t *testing.T) {
 
 // The paths have really become long, and the voter that is missing was missing before.
 func TestVoterThatWasGoneLastTimeGetsNoTimeThatSlowStepsNeed(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 11)
 	w.Hosts[10].Crash()
 	w.want(round.Saved, w.propose(0), period, 0)
@@ -295,6 +297,7 @@ func TestMeshThatIsTooSlowForTheDecidingVoteSavesNoUndecidedTally(t *testing.T) 
 
 // The deciding vote is held for a silent agent until 1.05 s, and three steps must follow.
 func TestVoteHeldForASilentAgentIsWaitedForOnlyIfItCanBeInTime(t *testing.T) {
+	tooltest.Slow(t)
 	for delay, winner := range map[time.Duration]int{100 * time.Millisecond: yes, 220 * time.Millisecond: tally.Undecided} {
 		w := worldWithASilentAgent(t)
 		w.delayLinks(delay)
@@ -381,6 +384,7 @@ func TestPausedOpenerCutsNoLaterVoteShort(t *testing.T) {
 
 // Only floods bring replies, and a voter that was there last time is gone. The later steps then take half as long again as any before.
 func TestWaitForBallotsLeavesFloodedStepsTimeToMissABeat(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 10)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
 	w.delayLinks(150 * time.Millisecond)

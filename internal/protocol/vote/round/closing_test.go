@@ -143,6 +143,7 @@ func TestCloserThatRunsThroughViewsHoldsUpNoSlot(t *testing.T) {
 
 // The two that refuse would leave a quorum, but two more are dead.
 func TestStepThatSomeRefuseAndTheRestCannotFinishIsGivenUp(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 10)
 	struck := false
 	a, _ := w.overdueSlot(func(_ core.HostID, call *quorum.Call) bool {

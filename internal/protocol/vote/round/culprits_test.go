@@ -17,6 +17,7 @@ import (
 
 // Host 3 is convicted after it has voted, and the tally follows at once. The votes are those of hosts 0, 1 and so on.
 func TestVoterEndorsesOnlyATallyThatStandsWithoutItsCulprits(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		votes             []int
 		ordered, endorsed bool
@@ -111,6 +112,7 @@ func (w *world) exposeAtTheSigning(culprits ...int) {
 }
 
 func TestFewConvictionsAtTheWorstMomentCostNoRound(t *testing.T) {
+	tooltest.Slow(t)
 	w := strungOut(t, 2*time.Millisecond)
 	w.exposeAtTheSigning(1, 2, 3)
 	got := w.want(round.Saved, w.propose(0), period/4)
@@ -146,6 +148,7 @@ func TestMotionThatAConvictionSpoiledIsSavedInTheNextSlotThoughMoreFollow(t *tes
 
 // A turn of closers is 270 ms. The slot would otherwise wait for the round of the next, which has just begun.
 func TestSlotThatAConvictionSpoiledIsClosedInItsFirstTurn(t *testing.T) {
+	tooltest.Slow(t)
 	w := strungOut(t, 2*time.Millisecond)
 	w.choose = func(agent manifest.AgentID) int { return []int{yes, no}[min(1, int(agent)/(len(w.Hosts)/2+1))] }
 	w.exposeAtTheSigning(1)

@@ -17,6 +17,7 @@ import (
 
 // Host 0 relays nothing, endorses, and withholds its commitment. Host 3 is then needed, and only a retry reaches it.
 func TestVoterThatOnlyARetryReachesStillCommitsByAShortDeadline(t *testing.T) {
+	tooltest.Slow(t)
 	for delay := 2 * time.Millisecond; delay <= 10*time.Millisecond; delay += time.Millisecond {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			body := sim.Layout("h0-h1 h0-h2 h0-h3 h1-h4 h0-h5 h2-h6 h3-h7 h7-h8 h4-h8 h1-h2 h2-h4")

@@ -60,6 +60,7 @@ func TestLaterManifestGivesARetiredAuthoritysKeysNoMoreSlots(t *testing.T) {
 }
 
 func TestTallySavedBetweenTheDraftAndThePublishingOfARetirementVerifies(t *testing.T) {
+	tooltest.Slow(t)
 	w := realPilot(t)
 	w.Partition(7)
 	w.publish(7, retire)
@@ -114,6 +115,7 @@ func TestExportAllowsATallyThatHasOutlastedSeveralTerms(t *testing.T) {
 }
 
 func TestSecondOverrideEndsTheTermThatTheFirstLeftRunning(t *testing.T) {
+	tooltest.Slow(t)
 	w := realPilot(t)
 	w.publish(7, func(b *manifest.Body) { b.Authorities[0].ForcedFrom = w.slot() + 300 })
 	w.Run(period)

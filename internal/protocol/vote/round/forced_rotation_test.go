@@ -35,6 +35,7 @@ func rotatedCheat(t *testing.T) *world {
 }
 
 func TestCheatThatWasRotatedByHandHasNoVoteAfterAPlainManifest(t *testing.T) {
+	tooltest.Slow(t)
 	w := rotatedCheat(t)
 	w.publish(0, func(*manifest.Body) {})
 	w.Run(time.Minute)

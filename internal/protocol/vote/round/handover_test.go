@@ -59,6 +59,7 @@ func TestHandoverLosesNoSlot(t *testing.T) {
 
 // Voters that start after a term was replaced give it no vote, so no round is saved until the last term has begun.
 func TestBacklogOfHandoversDoesNotWaitForADeadOpenerEachTime(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "RS1", stillWaits)
 	handOverABacklog(t, 0)
 }
@@ -85,6 +86,7 @@ func handOverABacklog(t *testing.T, boot uint64) {
 }
 
 func TestNewElectorateWaitsForTheOldQuorumToStop(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	w.Partition(0, 1, 2, 3)
 	w.amend(4, toSecondElectorate)
@@ -111,6 +113,7 @@ func TestOldElectorateStillClosesEarlierSlots(t *testing.T) {
 }
 
 func TestOpenerWithAnEmptyDiskLearnsWhereItsTermBegan(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	w.amend(0, toSecondElectorate)
 	w.Run(2 * period)
@@ -136,6 +139,7 @@ func TestOperatorCanForceAHandover(t *testing.T) {
 }
 
 func TestWhollyNewElectorateCopiesHistoryButCallsNoOlderSlotEmptyOnItsOwnWord(t *testing.T) {
+	tooltest.Slow(t)
 	body := sim.Layout(complete(8))
 	body.Authorities[0].Voters, body.Authorities[0].Proposers = body.Authorities[0].Voters[:4], nil
 	w := worldOf(t, sim.Options{Body: body})
@@ -242,6 +246,7 @@ func TestVoterThatHasLeftStillGetsAnOutcomeForARoundThatOnlyItHeard(t *testing.T
 
 // The quorum needs host 9, which starts too near the first start that is offered. The drivers behind the opener are dead.
 func TestStartThatARestartedVoterRefusesIsSoonFollowedByTheNext(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "RS1", stillWaits)
 	startAfterARefusal(t, 0)
 }

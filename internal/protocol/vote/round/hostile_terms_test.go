@@ -193,6 +193,7 @@ func TestStatementsUnderAManifestFromBeforeTheirTermCountForNothing(t *testing.T
 }
 
 func TestOldTermVotesOnWhileTheNextHasNoQuorum(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	w.Partition(5, 6, 7)
 	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
@@ -206,6 +207,7 @@ func TestOldTermVotesOnWhileTheNextHasNoQuorum(t *testing.T) {
 }
 
 func TestOverrideEndsTheWaitForATermThatLostItsQuorumAfterTheStop(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	first := w.Chain.Latest().Authorities[0].Voters
 	w.tap = func(_ core.HostID, call *quorum.Call) bool {

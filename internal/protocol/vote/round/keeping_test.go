@@ -14,6 +14,7 @@ import (
 )
 
 func TestTallyThatOneHostHasCalledSavedOutlastsThatHostAndABlackout(t *testing.T) {
+	tooltest.Slow(t)
 	for _, voters := range []int{4, 5, 6, 7} {
 		for _, byCloser := range []bool{false, true} {
 			t.Run(fmt.Sprint(voters, " voters, by a closer: ", byCloser), func(t *testing.T) {

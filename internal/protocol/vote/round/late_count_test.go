@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // ballotOf returns a voter's signed yes, whatever its host would say.
@@ -36,6 +37,7 @@ func (w *world) convict(host int) {
 }
 
 func TestProvedCheatGetsNoVoteByARotationUntilItIsReadmitted(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 4)
 	w.convict(3)
 	w.choose = func(agent manifest.AgentID) int { return min(1, int(agent)%3) ^ 1 } // The cheat's vote would decide.

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // timeToLearn returns how long a voter took to tell a round's outcome, once the record had reached it. Another round opens so much later, unless that is negative.
@@ -41,6 +42,7 @@ func timeToLearn(t *testing.T, anotherAfter, linkDelay time.Duration) time.Durat
 }
 
 func TestARecordWaitsOnlyForRoundsThatOpenedWithItAndNotForLong(t *testing.T) {
+	tooltest.Slow(t)
 	const prompt = 5 * time.Millisecond
 	if waited := timeToLearn(t, -1, time.Millisecond); waited > prompt {
 		t.Errorf("with no other round the record waited %v", waited)

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // decideIn proposes for one slot only, and reports whether host 1 saved the round. It returns at the tally or the deadline, or once the slot has ended with no round.
@@ -55,6 +56,7 @@ func TestHiddenClaimCostsAProposerThatNamesItsSlotsOnlyThatSlot(t *testing.T) {
 }
 
 func TestHiddenClaimsCannotSpoilEverySlotThatAProposerNames(t *testing.T) {
+	tooltest.Slow(t)
 	for _, deadline := range []time.Duration{period, 2 * period, 3 * period} {
 		w := worldBeforeARoguesSlot(t, deadline, 1, 0, 2)
 		w.eachSlot(-period/2, func(n *node.Node, slot uint64) { claimTo(n, slot, 0, 3, 4, 5, 6) })

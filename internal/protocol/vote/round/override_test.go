@@ -33,6 +33,7 @@ func TestOverrideThatComesLateUndoesNoTally(t *testing.T) {
 }
 
 func TestOverrideThatComesLateEndsNoOrder(t *testing.T) {
+	tooltest.Slow(t)
 	w := realPilot(t)
 	w.Partition(7)
 	w.publish(7, func(b *manifest.Body) { b.Authorities[0].ForcedFrom = w.slot() + 1 })
@@ -72,6 +73,7 @@ func TestForcedTermStartsInNoSlotThatHasBegun(t *testing.T) {
 }
 
 func TestTallyIsFoundBehindAnyNumberOfFailedRounds(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 4)
 	saved := w.propose(0)
 	w.Run(period / 2)

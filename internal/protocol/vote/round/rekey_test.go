@@ -111,6 +111,7 @@ func TestVoterThatLeavesKeepsItsRotatedKeyWhileTheHandoverWaits(t *testing.T) {
 
 // Host 2 has the only lock that an honest host remembers. Host 0 denies its own, as a liar would.
 func TestRecoveryWaitsForAVoterThatIsRevokedOrReplaced(t *testing.T) {
+	tooltest.Slow(t)
 	for name, lose := range map[string]func(*world){
 		"revoked": func(w *world) { w.publish(3, func(b *manifest.Body) { b.Drop(2) }) },
 		"replaced under a new name": func(w *world) {
@@ -258,6 +259,7 @@ func TestOpenerWhoseKeyHasJustEndedSignsNothingThatCannotBeVerified(t *testing.T
 }
 
 func TestTermOfFourVotesOnThoughAKeyIsRotatedBesideADeadVoterAndARestartedOne(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 4)
 	w.want(round.Saved, w.propose(0), period)
 	w.Hosts[3].Crash()

@@ -42,6 +42,7 @@ func (w *world) wantVotes(host int) {
 }
 
 func TestSavedTallySurvivesABlackoutBeforeAnyVoterLearnedOfIt(t *testing.T) {
+	tooltest.Slow(t)
 	for _, hosts := range []int{1, 2, 4, 10} {
 		body := sim.Layout(complete(max(hosts, 2)))
 		body.Authorities[0].Voters = body.Authorities[0].Voters[:hosts]

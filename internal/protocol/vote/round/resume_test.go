@@ -92,11 +92,13 @@ func startWithAManifest(w *world, dated bool, wait time.Duration) {
 }
 
 func TestTermOfFourVotesOnThoughAVoterRestartsWhileItsHandoverWaits(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "RS1", "bug: ")
 	restartWhileAHandoverWaits(newWorld(t, 4))
 }
 
 func TestTermOfFourVotesOnWhenAStoppedVoterStartsWithAManifest(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "RS1", "bug: ")
 	startWithAManifest(newWorld(t, 4), true, 100*period)
 }
@@ -137,6 +139,7 @@ func TestOnlyVoterClosesTheRoundInWhichItsProcessDied(t *testing.T) {
 }
 
 func TestStartThatPromisesNothingCostsNoVoucher(t *testing.T) {
+	tooltest.Slow(t)
 	for _, lasts := range []time.Duration{0, 5 * time.Millisecond, 150 * time.Millisecond} {
 		for _, restored := range []bool{false, true} {
 			w := poweredWorld(t, 4)

@@ -207,6 +207,7 @@ func TestEndedTermUndoesNoTally(t *testing.T) {
 }
 
 func TestVerifierTakesAnEndedTermsWordOnlyForItsOwnSlots(t *testing.T) {
+	tooltest.Slow(t)
 	w := worldOf(t, sim.Options{Body: sim.Layout(complete(4)), Suite: keys.Standard})
 	before := w.want(round.Saved, w.propose(0), period, 0).Record
 	w.Partition(3)

@@ -6,6 +6,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // unjudgedTally is saved while a handover to hosts 3 to 6 waits. Host 3, an old voter, has lost its disk in the wait.
@@ -19,6 +20,7 @@ func unjudgedTally(t *testing.T) (*world, uint64) {
 }
 
 func TestHostThatCannotJudgeATallyYetDoesNotReadItAsOverdue(t *testing.T) {
+	tooltest.Slow(t)
 	w, slot := unjudgedTally(t)
 	var read round.Result
 	if err := w.Hosts[3].Node.Rounds.Read(0, slot, func(r round.Result) { read = r }); err != nil {

@@ -126,6 +126,7 @@ func TestVoterThatForgotItsStopIsNotReleasedWhileTheStopCouldBeCertified(t *test
 }
 
 func TestVoterWhoseDiskHasNotSeenTheWaitTakesNoWordThatItsTermGoesOn(t *testing.T) {
+	tooltest.Slow(t)
 	w := waitingHandover(t)
 	w.restart(1, sim.NewDisk())
 	w.restart(2, nil)

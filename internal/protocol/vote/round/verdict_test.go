@@ -35,6 +35,7 @@ func (w *world) tallyOf(q tally.Question) round.Result {
 }
 
 func TestOpenerWinsNoVoteByCallingItAnAmount(t *testing.T) {
+	tooltest.Slow(t)
 	const hold, shed = 0, 1
 	for _, permille := range []int{500, 750} {
 		w := sevenVote(t, permille, shed, shed, shed, hold, hold, hold, hold)
@@ -143,6 +144,7 @@ func TestTallyIsUndecidedOnlyIfNoOptionCouldWin(t *testing.T) {
 }
 
 func TestSlowHostStillGivesItsAgentsTheirTime(t *testing.T) {
+	tooltest.Slow(t)
 	for _, c := range []struct {
 		fromHost     int
 		stall, think time.Duration

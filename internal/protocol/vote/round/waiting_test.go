@@ -200,6 +200,7 @@ func TestTallyOfAWaitIsNoOrderIfATermInBetweenHasOtherVoters(t *testing.T) {
 
 // Hosts 0 to 2 are a quorum, and host 3 is the last to commit.
 func TestOpenerOfAWaitCollectsTheVotersThatStay(t *testing.T) {
+	tooltest.Slow(t)
 	w := stalled(t, func(a *manifest.Authority) { a.Voters = []manifest.AgentID{1, 2, 3, 4} })
 	w.Hosts[3].SyncTime = 50 * time.Millisecond
 	if record := w.want(round.Saved, w.propose(0), period, 0).Record; !w.Hosts[0].Node.Rounds.Terms.Confirmed(record) {
@@ -381,6 +382,7 @@ func TestIncomingOpenerOpensWhileAHandoverWaits(t *testing.T) {
 }
 
 func TestIncomingOpenerSavesUnconfirmedTalliesWhileTheNewVotersAreAway(t *testing.T) {
+	tooltest.Slow(t)
 	for _, opener := range []int{1, 7} {
 		w := growing(t, sim.Cheap, func(a *manifest.Authority) { a.Openers = []manifest.HostID{manifest.HostID(opener)} })
 		w.Hosts[0].Crash()
@@ -402,6 +404,7 @@ func TestOutgoingOpenerGoesOnWhileAHandoverWaits(t *testing.T) {
 }
 
 func TestHostOutsideAnElectorateTellsWhetherItsHandoverWaits(t *testing.T) {
+	tooltest.Slow(t)
 	w := growing(t, sim.Cheap, nothingElse)
 	for _, want := range []bool{true, false} {
 		var waits bool

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestEveryDoctoredMessageIsCaught(t *testing.T) {
+	tooltest.Slow(t)
 	type deliver = func([]byte)
 	payload := func(s *story, n int) []byte { return s.plan.AppendPayload(nil, 0, n) }
 	report := func(fate history.Fate) func(*story, deliver) {

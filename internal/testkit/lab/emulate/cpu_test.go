@@ -49,6 +49,7 @@ func TestSlowCPUWaitsAndDoesNotBurn(t *testing.T) {
 }
 
 func TestSlowCPUHasTwoCores(t *testing.T) {
+	tooltest.Slow(t)
 	const work, slowdown = 5 * ms, 10
 	cpu, began := newCPU(slowdown, time.Now, readClock, func() int { return loop.BusyThreads }), time.Now()
 	var threads sync.WaitGroup

@@ -59,6 +59,7 @@ func TestBytesWakeAnIdleLoop(t *testing.T) {
 }
 
 func TestSlowLineStallsItsWriter(t *testing.T) {
+	tooltest.Slow(t)
 	p := connect(t, Shape{BitsPerSecond: 8_000_000}, false)
 	near, far, began := takeOver(t, p.near, nil), takeOver(t, p.far, nil), time.Now()
 	arrived := make(chan time.Duration)

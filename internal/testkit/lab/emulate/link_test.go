@@ -70,6 +70,7 @@ func TestJitterKeepsOrder(t *testing.T) {
 }
 
 func TestASlowLinkStallsItsWriter(t *testing.T) {
+	tooltest.Slow(t)
 	p := connect(t, Shape{BitsPerSecond: 8_000_000}, false)
 	before, start := p.nearLinks.sent.Load(), time.Now()
 	arrived := make(chan time.Duration)

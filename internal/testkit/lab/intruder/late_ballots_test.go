@@ -32,6 +32,7 @@ func (s *siege) voteTwice(first, second time.Duration, spoil func(*tally.Ballot)
 }
 
 func TestTwoBallotsConvictThoughTheyComeAfterTheDeadline(t *testing.T) {
+	tooltest.Slow(t)
 	const milli = time.Millisecond
 	delays := [][2]time.Duration{{0, 2500 * milli}, {2500 * milli, 3500 * milli}}
 	for second := 1950 * milli; second <= 2000*milli; second += 5 * milli { // One of these still waits for its check at the deadline.

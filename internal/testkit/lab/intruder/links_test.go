@@ -137,6 +137,7 @@ func TestNoiseConvictsNobodyAndStopsNoVote(t *testing.T) {
 }
 
 func TestGarbageConvictsNobodyAndStopsNoHost(t *testing.T) {
+	tooltest.Slow(t)
 	s := besiege(t, 1)
 	s.start(intruder.Attack{Do: "garbage"})
 	s.traffic(20 * time.Second)

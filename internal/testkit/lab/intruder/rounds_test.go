@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // rounds has a host open one round in each of so many slots, and returns what host g holds of them.
@@ -76,6 +77,7 @@ func TestColluderExposesItselfInItsTurnOnceItsBallotIsCounted(t *testing.T) {
 }
 
 func TestStalledRoundsAreClosedByTheVoters(t *testing.T) {
+	tooltest.Slow(t)
 	s := besiege(t, 1)
 	s.start(intruder.Attack{Do: "stall-round", Colluders: []int{0}})
 	states := map[round.State]int{}

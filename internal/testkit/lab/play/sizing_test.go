@@ -199,6 +199,7 @@ func TestThePlanAsksForNoMoreThanTwiceWhatEachKindOfHostUsesInFloods(t *testing.
 }
 
 func TestThePlanAcceptsTheAttackAtFullSizeOnItsStatedCores(t *testing.T) {
+	tooltest.Slow(t)
 	s, err := scenario.Load("../../../../scenarios/half-droppers.toml", nil)
 	if err != nil {
 		t.Fatal(err)
