@@ -174,7 +174,7 @@ func (g *Gateway) unsigned(o *output, t *switchgear.Task) string {
 	switch row := table.Feeder(o.feeder.at); {
 	case trips && t.Dispatched() && !row.Ordered, trips && !t.Dispatched() && !row.UnderFrequency:
 		return "by the feeder table it is " + row.Use()
-	case (t.Directive || trips && t.Step) && o.feeder.miswired != "":
+	case o.feeder.miswired != "" && (t.Dispatched() || !trips || t.EndsEvent): // Only a shed trips by the old file.
 		return "the file differs from the feeder table in " + o.feeder.miswired
 	case !trips && !o.standby && table.Gateways(o.feeder.at)[0] != g.state.Agent:
 		return "by the feeder table another gateway closes it"

@@ -117,6 +117,8 @@ func (o *output) fault() (err error) {
 func (o *output) reading() (r switchgear.Reading) {
 	s := o.read
 	switch {
+	case o.feeder.miswired != "": // The file's point may be another breaker's.
+		return r
 	case o.position != nil:
 		s, r.Changed = o.position.undisputed()
 		seen := o.position.seen()
@@ -152,4 +154,15 @@ func (g *Gateway) view(o *output) switchgear.View {
 	v.Grid = func(t *switchgear.Task) switchgear.Grid { return g.gridFor(o, t, v.Clocks) }
 	v.Lock = func(t *switchgear.Task) switchgear.Lock { return g.lockOf(o, t, v) }
 	return v
+}
+
+// unclosable says why a dispatcher's order could not close a breaker, whatever the grid does, or returns "". It needs the gateway's lock.
+func (g *Gateway) unclosable(o *output) string {
+	if why := o.Unclosable(g.view(o)); why != "" {
+		return why
+	}
+	if err := o.fault(); err != nil {
+		return err.Error()
+	}
+	return ""
 }

@@ -42,7 +42,8 @@ type question struct {
 	depths map[string]int
 	// subject is the question whose orders this one's supersede and are superseded by: itself, or the one that it restores.
 	subject string
-	// restoredBy holds the questions that restore it.
+	// restores is nil unless that is another question. restoredBy holds those that restore this one.
+	restores   *question
 	restoredBy []*question
 	switches   []*switching
 
@@ -104,7 +105,7 @@ func (g *Gateway) checkRestores(_ string, q *question) error {
 		return fmt.Errorf("restores: %q is itself a question that restores", q.subject)
 	}
 	if err == nil && q.restoring() {
-		restored.restoredBy = append(restored.restoredBy, q)
+		q.restores, restored.restoredBy = restored, append(restored.restoredBy, q)
 	}
 	return err
 }

@@ -162,6 +162,7 @@ func (q *question) taskFor(o *output, given *order) *switchgear.Task {
 		t.Kind = switchgear.Set
 	case t.To > o.Rest, o.Level && q.isStage(o, given.Winner, given.ID):
 		t.Kind = switchgear.Shed
+		t.Reserve = q.restoring() && q.restores.closesAsReserve(o)
 	case q.reserve, q.byHand && given.ByHand:
 		t.Kind, t.Reserve = switchgear.Close, q.reserve
 	default:

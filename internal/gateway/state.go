@@ -53,6 +53,7 @@ type stored struct {
 	Inputs string             `json:"inputs,omitempty"`
 	Permit *switchgear.Permit `json:"permit,omitempty"`
 	Given  *float64           `json:"given,omitempty"`
+	Mover  *switchgear.Mover  `json:"mover,omitempty"`
 	// Guarded is set if the file named all that guards its close. Version 6 never set it.
 	Guarded bool `json:"guarded,omitempty"`
 	// Recorded is zero unless the gateway wrote this as it stopped.
@@ -132,7 +133,7 @@ func (g *Gateway) snapshot(stopping bool) ([]byte, error) {
 	for _, o := range g.outputs {
 		kept := stored{
 			Name: o.name, Cell: o.commands()[0].Cells[0], Wiring: o.wiring(), Inputs: g.inputs(o, o.operations, o.lockout),
-			Guarded: o.Missing == switchgear.Missing{}, Permit: o.Permit, Given: o.Given, Tasks: map[string]*switchgear.Task{},
+			Guarded: o.Missing == switchgear.Missing{}, Permit: o.Permit, Given: o.Given, Mover: o.Mover, Tasks: map[string]*switchgear.Task{},
 		}
 		for _, t := range o.Tasks {
 			if t.Stage != switchgear.Due {
@@ -196,6 +197,12 @@ func (g *Gateway) loadState() {
 			unedited := kept.Wiring == o.wiring() && (kept.Inputs == "" || had(o.operations) || had(nil))
 			if o.resume(kept, unedited && (permitsHold || o.Level)); o.Permit != nil && !kept.Guarded && had(nil) {
 				o.Permit.CarryUncounted()
+			}
+			if unedited {
+				o.Mover = kept.Mover
+			}
+			if s.Boot != g.state.Boot {
+				o.Mover.Reboot()
 			}
 		}
 		if at >= 0 && isLast && o.mayBeAPulse() {

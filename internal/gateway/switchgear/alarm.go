@@ -81,16 +81,22 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return o.late(t, v, "it is from before a boot, and no voter that has run since has told its age")
 	case t.Stage == Barred && t.Trouble == fromBefore && over && !o.Closes(t, v):
 		return Missed, t.Trouble
+	case t.Stage == Barred && t.Trouble == leftToAPerson:
+		return "", ""
 	case t.Stage == Barred:
 		return HeldBack, t.Trouble
 	case t.Stage == Sent && unseen && t.Accepted:
 		return Unconfirmed, "nothing shows its position"
+	case t.Stage == Sent && t != o.command && o.CameBack(t, r):
+		return o.late(t, v, "it has moved since the command, and is open again. It may have closed onto a fault")
 	case t.Stage == Sent && t != o.command:
 		return o.late(t, v, cmp.Or(t.Trouble, "it has not been seen to move since the command"))
 	case v.Standby && unseen:
 		return Unconfirmed, "it is left to another gateway, and nothing shows its position"
 	case o.overtaken(t):
 		return Missed, "a newer order came before it could be sent"
+	case o.notOursToOpen(t) != "":
+		return o.late(t, v, "its position is unknown")
 	case v.Lock(t).Unsure && (over || v.Now.Sub(t.Seen) > o.Within):
 		return HeldBack, haltUnknown
 	case o.lowers(t, r):
@@ -107,6 +113,11 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return Missed, cmp.Or(t.Trouble, "the voters have not said that its order still stands")
 	}
 	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
+}
+
+// CameBack reports whether a breaker reads open though it has moved since a task's close left.
+func (o *Output) CameBack(t *Task, r Reading) bool {
+	return !o.Level && t.Lowered && o.last.task == t && r.Known && r.Level == Open && r.Switched.After(o.last.left)
 }
 
 // stranded reports whether a task is gateways' shed that alone keeps load off, though its restore is overdue.

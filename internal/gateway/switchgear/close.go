@@ -1,6 +1,9 @@
 package switchgear
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Why a close must wait, or can never go.
 const (
@@ -114,4 +117,32 @@ func (o *Output) awaitsExpiry(t *Task, v View) bool {
 	return t.Kind == Restore && !t.ByHand && slices.ContainsFunc(o.Tasks, func(shed *Task) bool {
 		return shed.Kind == Shed && !shed.Void && !shed.ByHand && v.Left(shed.Order) > 0
 	})
+}
+
+// Unclosable says why a dispatcher's order could not close the breaker, whatever the grid does, or returns "".
+// For one that reads closed, that is what would stand in the way after a trip.
+func (o *Output) Unclosable(v View) string {
+	release := &Task{Order: &Order{ByHand: true, Step: true, Began: v.Latest, Opened: v.Latest, Seen: v.Now}, Kind: Restore}
+	if hold := o.StepHold(); hold != nil {
+		release.Began = hold.Began
+	}
+	lock, r := v.Lock(release), o.Steady(v.Position, v.Now)
+	lockout := cmp.Or(lock.Set, lock.Unseen, lock.Unread)
+	switch why := cmp.Or(o.Missing.bars(release), lock.Unsigned, lock.Halted); {
+	case why != "":
+		return why
+	case o.Sense != Contact:
+		return noContact
+	case lockout != "":
+		return "its lockout " + lockout + " is set, or may have been"
+	case lock.Unsure:
+		return haltUnknown
+	case !r.Known:
+		return "its position is unknown"
+	case o.Counted && r.Counted.IsZero():
+		return uncounted
+	case r.Level == Closed, o.armed != nil:
+		return ""
+	}
+	return o.lacksRight(release, v)
 }

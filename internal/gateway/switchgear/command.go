@@ -62,6 +62,8 @@ func (o *Output) bar(t *Task, v View) {
 		t.Trouble, t.LockedOut = "its lockout "+lock.Unseen+" was not read for "+BlindFor.String()+", and may have been set", t.takesBack()
 	case t.Step && t.Kind == Shed && o.Hold() != nil:
 		t.Trouble = heldOpen
+	case o.notOursToOpen(t) != "" && o.readsClosed(v):
+		t.Trouble = o.notOursToOpen(t)
 	case v.Standby, o.withheld(t):
 		return
 	case o.Once && o.unrecorded(t, v), old(t, v) && o.Closes(t, v):
@@ -138,7 +140,7 @@ func tripFor(t *Task, v View) Command {
 func (o *Output) mayTrip(t *Task, v View) bool {
 	r := o.position(v)
 	switch {
-	case !o.live(t, v), o.lowers(t, r), v.Lock(t) != Lock{}:
+	case !o.live(t, v), o.lowers(t, r), v.Lock(t) != Lock{}, o.notOursToOpen(t) != "":
 		return false
 	case o.Level && cmp.Or(o.shedToSend(v), t).To > t.To: // Another gateway may have written that already.
 		return false
@@ -224,8 +226,11 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 	if o.armed != nil {
 		o.armed.sent = v.Now
 	}
-	o.moving = &move{to: t.To, lowers: c.Closes, left: o.left, ended: v.Now}
+	o.moving = &move{task: t, to: t.To, lowers: c.Closes, left: o.left, ended: v.Now}
 	t.doubled, o.last = o.last.to == t.To && v.Now.Sub(o.last.ended) < BlindFor, *o.moving
+	if !o.Level && o.Sense != Contact {
+		o.noteMover(t, UnknownHand, t.To, v)
+	}
 	if c.Closes {
 		o.closed = v.Now
 		o.spend(t, v)

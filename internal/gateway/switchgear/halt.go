@@ -39,13 +39,15 @@ func (h Halt) Stop(lock *Lock, o *Output, t *Task, v View) {
 	}
 }
 
-// rootOf returns the date of what a task goes back to: a step's order, or the shed that gateways restore.
+// rootOf returns the date of what a task goes back to: a step's order, or the shed that gateways restore, whichever way that has switched.
 func (o *Output) rootOf(t *Task) time.Time {
 	switch {
 	case t.Step:
 		return t.Began
 	case t.Kind == Restore && !t.ByHand && o.Permit != nil && o.Permit.Shed.Before(t.Opened):
 		return o.Permit.Shed
+	case t.putsBack() && !t.ByHand && o.closedForAShed() && o.Mover.Order.Before(t.Opened):
+		return o.Mover.Order
 	}
 	return t.Opened
 }

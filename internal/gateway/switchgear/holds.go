@@ -7,15 +7,18 @@ import "slices"
 
 // standing returns the newest task of some kind that asks anything of the output, if that is a shed.
 func (o *Output) standing(counts func(*Task) bool) *Task {
-	if t := o.newest(counts); t != nil && t.To > o.Rest {
+	if t := o.newest(func(t *Task) bool { return counts(t) && !t.freesNothing() }); t != nil && t.To > o.Rest && (o.Level || !t.putsBack()) {
 		return t
 	}
 	return nil
 }
 
+// freesNothing reports whether a task is a close by hand that has neither left nor been seen to be done.
+func (t *Task) freesNothing() bool { return t.closesByHand() && t.Stage != Sent && t.Stage != Done }
+
 func (o *Output) newest(counts func(*Task) bool) *Task {
 	for _, t := range slices.Backward(o.Tasks) {
-		if !t.Void && !t.Refused && !t.elsewhere() && counts(t) {
+		if t.asks() && counts(t) {
 			return t
 		}
 	}
@@ -31,7 +34,7 @@ func (o *Output) Hold() *Task { return o.standing((*Task).InPerson) }
 // StepHold returns the step that has opened the output, if no later one has released it and no operator has closed it.
 func (o *Output) StepHold() *Task { return o.standing(setsStepHold) }
 
-func setsStepHold(t *Task) bool { return t.Step || t.closesByHand() }
+func setsStepHold(t *Task) bool { return t.Step || t.closesByHand() && !t.freesNothing() }
 
 // keptOpen reports whether a restore leaves the output to a shed of the other kind. One that ended before the permit was earned
 // has been undone by hand.

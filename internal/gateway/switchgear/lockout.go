@@ -59,5 +59,9 @@ func (o *Output) ChosenAt(t *Task, c Clocks) time.Time {
 	if t.Kind != Restore || t.InPerson() || o.Permit == nil {
 		return opened
 	}
-	return opened.Add(-max(0, min(t.Opened.Sub(t.Began), t.Opened.Sub(o.Permit.Shed))))
+	shed := t.Opened.Sub(o.Permit.Shed)
+	if tripped := o.Permit.Tripped; tripped > 0 && tripped <= c.Up { // The dates fall short if the clocks have been set back between them.
+		shed = max(shed, c.Up-tripped-c.Now.Sub(opened))
+	}
+	return opened.Add(-max(0, min(t.Opened.Sub(t.Began), shed)))
 }

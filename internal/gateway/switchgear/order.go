@@ -156,7 +156,7 @@ type Task struct {
 	Amount bool `json:"amount,omitempty"`
 	// Refused is set if its proposer may not give such an order. It then ends no other.
 	Refused bool `json:"refused,omitempty"`
-	// Reserve is set if it closes a reserve feeder, which is no shed load. EndsEvent is set if its order restores, whichever way that switches.
+	// Reserve is set if it switches a reserve feeder, which is no shed load. EndsEvent is set if its order restores, whichever way that switches.
 	Reserve   bool `json:"-"`
 	EndsEvent bool `json:"-"`
 	// Named is set if its order names this one breaker, and its gateway.
@@ -188,6 +188,9 @@ type Task struct {
 
 func (t *Task) elsewhere() bool    { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }
 func (t *Task) closesByHand() bool { return t.Kind == Close && t.ByHand }
+
+// asks reports whether a task asks anything of its output.
+func (t *Task) asks() bool { return !t.Void && !t.Refused && !t.elsewhere() }
 
 // InPerson reports whether an operator has chosen the moment of an order. A step's is chosen by a program.
 func (t *Task) InPerson() bool { return t.ByHand && !t.Step }

@@ -108,6 +108,8 @@ type Output struct {
 	PastUnread bool
 	// Recorded, unless it is zero, is a date before the start from which Tasks has every command that has left.
 	Recorded time.Time
+	// Mover is nil until a breaker has been seen.
+	Mover *Mover
 	// Trips outlasts a restart, as TripsToStore returns it.
 	Trips Trips
 
@@ -248,6 +250,7 @@ func (o *Output) Observe(v View) {
 		o.low = v.Now
 	}
 	o.followPermit(v)
+	o.followMover(v)
 	o.noteGiven(v)
 	o.followTrips(v)
 	for _, t := range o.Tasks {
@@ -259,6 +262,7 @@ func (o *Output) Observe(v View) {
 		t.met = t.met || (o.presumed(t, r) && o.command == nil)
 		if o.shows(t, r) && o.proves(t, v) {
 			t.Stage, t.Trouble, t.prompt = Done, "", v.Now.Sub(v.OpenedAt(t.Order)) < o.Within
+			o.takeByName(t, v)
 		} else if t.Stage == Due && !o.overtaken(t) {
 			o.bar(t, v)
 		}

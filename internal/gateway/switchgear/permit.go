@@ -1,6 +1,7 @@
 package switchgear
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -12,8 +13,6 @@ const (
 	seenEvery = 2 * time.Second
 	// bounceFor is how long a contact may go on moving once it has read open. No recloser is as quick.
 	bounceFor = 250 * time.Millisecond
-	// mostCounted is how far one shed may move a count of operations: by its trip, and by a close just before that had not been counted yet.
-	mostCounted = 2
 )
 
 // Permit is the evidence that a shed of the mesh has opened a breaker, and that nobody has moved it since.
@@ -23,8 +22,9 @@ type Permit struct {
 	Level float64   `json:"level"`
 	// ByStep is set if that order was a dispatcher's step.
 	ByStep bool `json:"byStep,omitempty"`
-	// Seen is a recent time, since the machine's boot, at which it read open.
-	Seen time.Duration `json:"seen"`
+	// Seen is a recent time, since the machine's boot, at which it read open, and Tripped the one at which its trip left, or 0.
+	Seen    time.Duration `json:"seen"`
+	Tripped time.Duration `json:"tripped,omitempty"`
 	// Manual is set once a close has been held back for good, and HeldBack is the date of its order. It then takes a newer order by hand.
 	Manual   bool      `json:"manual,omitempty"`
 	HeldBack time.Time `json:"heldBack,omitzero"`
@@ -39,6 +39,8 @@ type Permit struct {
 	Operations *float64 `json:"operations,omitempty"`
 	Untripped  *float64 `json:"untripped,omitempty"`
 
+	// mostCounted is how far its shed may move the count: by the trip, and by the gateway's own close just before, which may not have been counted yet.
+	mostCounted float64
 	// earned is when it was last proved, and sent when its last command left.
 	earned, sent time.Time
 	// bouncing is set while its last reading is of a bounce, and rested is when the next showed the end of that.
@@ -60,10 +62,14 @@ func (o *Output) arm(t *Task, v View) {
 	r := o.position(v)
 	atRest := r.Known && r.Level <= o.Rest && (o.Level || v.Now.Sub(r.Taken) < o.Within)
 	switch {
+	case t.putsBack() && t.Reserve:
 	case o.Level && o.Permit != nil:
 		o.Permit.Level, o.Permit.sent = max(o.Permit.Level, t.To), v.Now
 	case atRest && o.Sense == Contact, o.Level && !r.Known && !o.lowers(&Task{Kind: Shed, To: o.Rest}, r):
-		o.armed = &Permit{Shed: t.Opened, Level: t.To, ByStep: t.Step, Seen: v.Up, sent: v.Now}
+		o.armed = &Permit{Shed: t.Opened, Level: t.To, ByStep: t.Step, Seen: v.Up, Tripped: v.Up, sent: v.Now, mostCounted: 1}
+		if v.Now.Sub(o.closed) < o.Within+usualAge {
+			o.armed.mostCounted++
+		}
 		if !r.Counted.IsZero() {
 			o.armed.Untripped = &r.Operations
 		}
@@ -196,7 +202,8 @@ func (p *Permit) followCount(r Reading, within time.Duration) bool {
 		return p.Operations != nil && r.Operations == *p.Operations && !r.CountChanged.After(p.countChanged)
 	}
 	p.Operations, p.countChanged, p.pinned = &r.Operations, r.CountChanged, r.Counted.Sub(p.earned) >= within
-	return p.Untripped == nil || (*p.Untripped <= r.Operations && r.Operations <= *p.Untripped+mostCounted)
+	p.Untripped = cmp.Or(p.Untripped, p.Operations)
+	return *p.Untripped <= r.Operations && r.Operations <= *p.Untripped+p.mostCounted
 }
 
 // permitted reports whether the permit can be used now. After a gap it waits for the count of operations.

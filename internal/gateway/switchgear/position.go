@@ -10,6 +10,7 @@ const usualAge = 2 * time.Second
 
 // move is a command that may have been carried out, and that no reading has yet shown to have worked or failed.
 type move struct {
+	task   *Task
 	to     float64
 	lowers bool
 	// left is when its last packet did, and ended when it was answered or given up.
@@ -103,4 +104,10 @@ func (o *Output) reopenSheds(v View) {
 			t.Stage = Due
 		}
 	}
+}
+
+// readsClosed is true of a breaker that has no contact, since nothing more will be known of it.
+func (o *Output) readsClosed(v View) bool {
+	r := o.Steady(o.position(v), v.Now)
+	return o.Sense != Contact || (r.Known && r.Level == Closed)
 }
