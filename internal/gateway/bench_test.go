@@ -199,7 +199,12 @@ func (b *bench) addRemote(tables string) *site {
 
 func (s *site) protocols() map[string]func(field.Settings) (field.Device, error) {
 	s.reports, s.line = map[string]func(field.Sample){}, make(chan struct{}, 1)
-	return map[string]func(field.Settings) (field.Device, error){"bench": func(field.Settings) (field.Device, error) { return s, nil }}
+	return map[string]func(field.Settings) (field.Device, error){"bench": func(given field.Settings) (field.Device, error) {
+		if given.Address != "" {
+			return named{Device: s, address: given.Address}, nil
+		}
+		return s, nil
+	}}
 }
 
 func (s *site) start() {

@@ -93,6 +93,7 @@ func TestConverterRefusesAnOldFileOnlyIfItsShedsWouldBeHeldBack(t *testing.T) {
 	for tables, want := range map[string]string{
 		loneRow("stage-a", ""): "closes = false", unordered: `say "up" or "down"`,
 		loneRow("stage-a", ", closes = false"): "", loneRow("trip-2", ""): "", oldStages: "",
+		strings.Replace(declared, `"shut"`, `"trip"`, 1): "its trip is the same command",
 	} {
 		onBench(t, tables, func(b *bench) {
 			if err := b.g.Unshed(); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -192,13 +193,16 @@ func (g *Gateway) addContact(o *output, table map[string]any) (err error) {
 		return flag(isOpen || (!hasOpen && !isClosed)), isOpen || isClosed || !hasOpen || !hasClosed
 	}
 	o.Sense = switchgear.Contact
-	o.position, err = lookUp("point", name, g.points)
+	if o.position, err = lookUp("point", name, g.points); err != nil {
+		return err
+	}
+	o.position.named = slices.AppendSeq(o.position.named, maps.Values(values))
 	for _, value := range values {
-		if err == nil && value != 0 && value != 1 && bitAddress.MatchString(o.position.place.At) {
+		if value != 0 && value != 1 && bitAddress.MatchString(o.position.place.At) {
 			return g.tolerate(o.table(), fmt.Errorf("position: %w: %q reads only 0 or 1, and never %v. A double point reads 0 for open and 1 for closed", field.ErrUnsound, o.position.place.At, value))
 		}
 	}
-	return err
+	return nil
 }
 
 // bitAddress is that of a point with two states, in DNP3 or Modbus.

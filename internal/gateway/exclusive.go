@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -97,15 +99,16 @@ func (g *Gateway) mayCommand(o *output, c *command, peer string) error {
 		if err != nil || o.standby {
 			return
 		}
-		if err = g.becomeCloser(c.CellsAt(peer)); errors.Is(err, errStandby) {
+		if err = g.becomeCloser(o, c.CellsAt(peer)); errors.Is(err, errStandby) {
 			o.standby, o.reached = true, c.CellsAt(peer)
 		}
 	})
 	return err
 }
 
-// becomeCloser takes cells from the other gateways on this machine. It stops at the first that it cannot have, so that two never each hold a part.
-func (g *Gateway) becomeCloser(cells []string) error {
+// becomeCloser takes an output from the other gateways on this machine: its cells, and then its name, since a device may give each gateway a port of its own.
+// It stops at the first that it cannot have, so that two never each hold a part.
+func (g *Gateway) becomeCloser(o *output, cells []string) error {
 	for _, cell := range cells {
 		if !g.machine.hold(cell, slices.Sorted(slices.Values(g.mesh.obeyed()))) {
 			return errStandby
@@ -114,7 +117,32 @@ func (g *Gateway) becomeCloser(cells []string) error {
 			return fmt.Errorf("another gateway writes to %s for other authorities. Let one gateway obey them all, with mesh.other_authorities", cell)
 		}
 	}
+	if name := g.nameInTheMesh(o); name != "" && !g.machine.hold(name) {
+		return errStandby
+	}
 	return nil
+}
+
+// nameInTheMesh is what orders know an output by. It is empty while its closer is unknown, and nothing is closed until then.
+func (g *Gateway) nameInTheMesh(o *output) string {
+	closer := cmp.Or(g.mesh.Closer, g.state.Agent)
+	if closer == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s %q %q", strings.ToLower(strings.TrimSpace(g.mesh.Network)), closer, o.name)
+}
+
+// announceStandby tells an output's closer that this gateway will take over.
+func (g *Gateway) announceStandby(o *output) {
+	for _, known := range []string{o.raise.Cells[0], g.nameInTheMesh(o)} {
+		if known != "" {
+			g.machine.hold(standbyClaim, known)
+		}
+	}
+}
+
+func (g *Gateway) hasStandby(o *output) bool {
+	return g.machine.othersHold(standbyClaim, o.raise.Cells[0]) || g.machine.othersHold(standbyClaim, g.nameInTheMesh(o))
 }
 
 // standsBy reports whether the file is known to name another gateway as the closer. It needs the gateway's lock once that runs.
@@ -141,7 +169,7 @@ func (g *Gateway) excludeOthers() error {
 		if o.standby || g.mesh.WatchOnly {
 			continue
 		}
-		if err := g.becomeCloser(o.cells()); errors.Is(err, errStandby) {
+		if err := g.becomeCloser(o, o.cells()); errors.Is(err, errStandby) {
 			o.standby = true
 			g.log.Warn("output is only tripped, after a delay", "output", o.name, "why", err)
 		} else if err != nil {
@@ -156,9 +184,9 @@ func (g *Gateway) takeOver(o *output) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if o.standby && o.mayBeAPulse() {
-		g.machine.hold(standbyClaim, o.raise.Cells[0])
+		g.announceStandby(o)
 	}
-	if o.standby && !g.standsBy() && g.becomeCloser(o.cells()) == nil {
+	if o.standby && !g.standsBy() && g.becomeCloser(o, o.cells()) == nil {
 		o.standby, o.since, o.Recorded = false, time.Now(), time.Time{}
 		g.log.Info("output is taken over", "output", o.name)
 	}

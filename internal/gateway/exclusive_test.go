@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -44,4 +45,40 @@ func TestHostNameAndAddressOfOneDeviceShareNoOutputWheneverTheNameIsFound(t *tes
 			t.Errorf("got %v", err)
 		}
 	}
+}
+
+// onItsOwnPort starts a second gateway on the bench's machine, which reaches the same device at another address.
+func (b *bench) onItsOwnPort(file string) {
+	b.addSite(strings.Replace(file, `protocol = "bench"`, `protocol = "bench", address = "192.0.2.10:20001"`, 1))
+	time.Sleep(3 * second)
+}
+
+func TestSecondGatewayWithItsOwnPortOnTheDeviceSendsNoSecondClose(t *testing.T) {
+	tooltest.Slow(t)
+	for name, file := range map[string]string{"that names its closer": guarded, "that names none": without(guarded, closerKey)} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, counted, func(b *bench) {
+				b.refile(file, 0)
+				b.onItsOwnPort(file)
+				b.set("position", 1)
+				b.with(func() { b.stuck = true })
+				b.closeByHand("feeder")
+				b.want(10*second, "shut=1", missed)
+			})
+		})
+	}
+}
+
+func TestSecondGatewayWithItsOwnPortOnTheDeviceTakesOver(t *testing.T) {
+	tooltest.Slow(t)
+	onBench(t, counted, func(b *bench) {
+		b.onItsOwnPort(guarded)
+		b.stop()
+		b.site = b.sites[1]
+		b.sites = b.sites[1:]
+		time.Sleep(3 * second)
+		b.shed("trip=1")
+		b.order("restore", "restore")
+		b.want(5*second, "shut=1", "")
+	})
 }

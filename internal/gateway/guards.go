@@ -25,7 +25,7 @@ func (g *Gateway) findGuards() {
 			continue
 		}
 		if o.Toggles {
-			o.needs = append(o.needs, "close: its trip is the same command, and so could close it. The gateway sends it nothing: wire two commands, or take it out of the file")
+			o.needToShed("close: its trip is the same command, and so could close it. The gateway sends it nothing: wire two commands, or take it out of the file")
 			continue
 		}
 		restorable := o.raise != nil && o.Sense == switchgear.Contact

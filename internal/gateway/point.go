@@ -20,9 +20,6 @@ const (
 	scaledDigits = 14
 	// clockAllowance is how far a meter's clock may be ahead.
 	clockAllowance = 2 * time.Second
-	// A retained value without a date counts from the liveRun-th message of a run. One that repeats
-	// the last must come within steadyGap, which is sooner than a bridge connects again.
-	liveRun, steadyGap = 3, 1500 * time.Millisecond
 )
 
 var errUnread = errors.New("nothing has been read yet")
@@ -33,6 +30,8 @@ type point struct {
 	place              place
 	scale, least, most float64
 	maxAge             time.Duration
+	// named holds the values to which the file gives a meaning.
+	named []float64
 
 	mu     sync.Mutex
 	latest field.Sample
@@ -47,10 +46,10 @@ type point struct {
 	// changed is when a message last gave another value than last, whether or not it counted.
 	changed time.Time
 	last    *float64
-	// dated is the newest sample by its date. retained is the last that had the flag and no date, and the end of a run of so many.
-	dated, retained field.Sample
-	run             int
-	sight           sight
+	// dated is the newest sample by its date.
+	dated    field.Sample
+	retained retainedRun
+	sight    sight
 
 	// reviewed is what was last logged of it: nothing, unread, good or bad.
 	reviewed string
@@ -94,6 +93,11 @@ func finite(x float64) bool { return math.Abs(x) <= math.MaxFloat64 }
 // report takes a sample as the point's reading, unless it is no news of the present.
 func (p *point) report(s field.Sample) {
 	s.Value = rounded(s.Value * p.scale)
+	if errors.Is(s.Err, field.ErrNoValue) {
+		if s.Set = true; slices.Contains(p.named, s.Value) { // A controller may show true as a word of all ones.
+			s.Err = nil
+		}
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	repeat := s.Err != nil || (!s.Dated.IsZero() && s.Dated.Equal(p.dated.Dated)) // Neither settles a dispute.
@@ -101,11 +105,11 @@ func (p *point) report(s field.Sample) {
 	case errors.Is(s.Err, field.ErrNoNews):
 		p.ignored = s.Err
 	case s.Err != nil: // Each new connection brings the retained value again, so none goes on with the run of the last.
-		p.ignored, p.run = nil, 0
+		p.ignored, p.retained = nil, retainedRun{}
 	case !s.Dated.IsZero():
 		p.ignored = p.date(&s)
 	case s.Retained:
-		p.ignored = p.followRetained(s)
+		p.ignored = p.retained.follow(s, p.maxAge)
 	default:
 		p.ignored = nil
 	}
@@ -177,21 +181,6 @@ func (p *point) date(s *field.Sample) error {
 		s.Taken = s.Taken.Add(-max(age, 0))
 	}
 	p.dated = *s
-	return nil
-}
-
-// followRetained tells a meter that publishes with the retain flag from a broker or a bridge that repeats a dead one.
-// Each of those sends one value when it connects, and the same again next time. A live meter goes on.
-func (p *point) followRetained(s field.Sample) error {
-	gap := s.Taken.Sub(p.retained.Taken)
-	p.run++
-	if gap > p.maxAge || (s.Value == p.retained.Value && gap > steadyGap) {
-		p.run = 1
-	}
-	p.retained = s
-	if p.run < liveRun {
-		return errors.New("the broker has only a retained value, of unknown age")
-	}
 	return nil
 }
 

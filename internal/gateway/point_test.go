@@ -77,6 +77,10 @@ func TestOnlyAFreshReadingCountsAndTheNewestByItsDate(t *testing.T) {
 		"a bridge repeats a dead meter":   {false, true, []message{{0, 0, 49, none}, {0, 0, 49, none}, {2 * s, 0, 49, none}, {2 * s, 0, 49, none}, {2 * s, 0, 49, none}}},
 		"it has a later value to repeat":  {false, true, []message{{0, 0, 50, none}, {0, 0, 49, none}, {5 * s, 0, 49, none}}},
 		"a live meter retains":            {false, true, []message{{0, 0, 50, none}, {5 * s, 0, 49, none}, {5 * s, 0, 48, 48}, {s, 0, 48, 48}, {60 * s, 0, 47, none}}},
+		"it goes on at its own pace":      {false, true, []message{{0, 0, 50, none}, {2 * s, 0, 51, none}, {2 * s, 0, 49, 49}, {2 * s, 0, 49, 49}, {2 * s, 0, 49, 49}, {2 * s, 0, 48, 48}}},
+		"it has been steady from afar":    {false, true, []message{{0, 0, 50, none}, {9 * s, 0, 50, none}, {9 * s, 0, 49, 49}, {9 * s, 0, 49, 49}, {9 * s, 0, 49, 49}, {9 * s, 0, 49, 49}, {9 * s, 0, 49, 49}}},
+		"a bridge keeps another pace":     {false, true, []message{{0, 0, 50, none}, {2 * s, 0, 51, none}, {2 * s, 0, 49, 49}, {12 * s, 0, 49, 49}, {12 * s, 0, 49, 49}, {12 * s, 0, 49, none}}},
+		"its later value sets no pace":    {false, true, []message{{0, 0, 50, none}, {2 * s, 0, 49, none}, {2 * s, 0, 49, none}, {2 * s, 0, 49, none}, {2 * s, 0, 49, none}}},
 		"a date ahead never becomes good": {true, false, []message{{0, 12 * s, 49, none}, {13 * s, -60 * s, 48, none}}},
 		"nor does it hide true readings":  {true, false, []message{{0, 0, 50, 50}, {s, 12 * s, 49, 50}, {s, 0, 51, 51}}},
 		"an older one comes late":         {true, false, []message{{0, 0, 50, 50}, {s, -2 * s, 49, 50}, {s, 0, 51, 51}}},
@@ -113,5 +117,44 @@ func TestLockoutThatOnlyAnUntrustedMessageHasSetIsRemembered(t *testing.T) {
 				t.Errorf("it has forgotten %+v", m)
 			}
 		}
+	})
+}
+
+// givesNoValue has a point answered with a number by which devices may say that they have none.
+func (s *site) givesNoValue(at string) {
+	s.with(func() {
+		report := s.reports[at]
+		s.reports[at] = func(sample field.Sample) {
+			if sample.Value == 0xffff {
+				sample.Err = field.ErrNoValue
+			}
+			report(sample)
+		}
+	})
+}
+
+func TestWordForNoValueIsReadWhereTheFileNamesItAsAPosition(t *testing.T) {
+	onBench(t, strings.Replace(counted, "closed = 0", "closed = 65535", 1), func(b *bench) {
+		b.givesNoValue("position")
+		b.set("position", 0xffff)
+		time.Sleep(3 * second)
+		b.shed("trip=1")
+		b.order("restore", "restore")
+		time.Sleep(second / 2)
+		b.set("position", 0xffff)
+		b.want(5*second, "shut=1", "")
+	})
+}
+
+func TestLockoutThatHasShownAWordForNoValueHasBeenSet(t *testing.T) {
+	onBench(t, counted, func(b *bench) {
+		b.givesNoValue("lockout")
+		b.automatic("shed", "30")
+		time.Sleep(3 * second)
+		b.set("lockout", 0xffff)
+		b.set("lockout", 0)
+		b.want(validFor, "trip=1", "")
+		b.automatic("restore", "restore")
+		b.want(10*second, "", heldBack)
 	})
 }

@@ -44,7 +44,7 @@ func writeStamp(path string) string {
 // recordedSince returns the date from which the state has all of an output's commands, as the gateway stops, or the zero time.
 func (g *Gateway) recordedSince(o *output) time.Time {
 	switch stoodBy := o.standby || o.since.After(g.started); {
-	case !o.mayBeAPulse() || stoodBy || g.machine.othersHold(standbyClaim, o.raise.Cells[0]):
+	case !o.mayBeAPulse() || stoodBy || g.hasStandby(o):
 		return time.Time{}
 	case o.Recorded.IsZero():
 		return g.clocks().Date(o.since)

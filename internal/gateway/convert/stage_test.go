@@ -88,10 +88,11 @@ func TestStagingChangesNothingUnlessTheGatewayWouldStartAndShed(t *testing.T) {
 	}
 }
 
-func TestCoilThatTripsAndClosesStopsNoStaging(t *testing.T) {
+func TestCoilThatTripsAndClosesStopsTheStaging(t *testing.T) {
 	for _, tables := range []string{rows, declared} {
-		dir, _ := folderWith(t, strings.Replace(tables, "coil 1", "coil 0", 1))
-		if needs, err := dir.stage(); err != nil || !strings.Contains(needs, "breaker.open.close: its trip is the same command") {
+		const want = "breaker.open.close: its trip is the same command"
+		dir, original := folderWith(t, strings.Replace(tables, "coil 1", "coil 0", 1))
+		if needs, err := dir.stage(); !strings.Contains(fmt.Sprint(err), want) || !strings.Contains(needs, want) || dir.read("g.toml") != original {
 			t.Errorf("got %v, and it asks for:\n%s", err, needs)
 		}
 	}

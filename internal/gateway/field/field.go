@@ -175,6 +175,9 @@ type Sample struct {
 // ErrNoNews marks a message or an answer that says nothing of a point, so that its last reading stands.
 var ErrNoNews = errors.New("no reading")
 
+// ErrNoValue marks a number by which some devices say that they have none. The sample has that number all the same, since others mean it.
+var ErrNoValue = errors.New("it means that there is no value")
+
 // Settings describe a device. The example configuration explains each.
 type Settings struct {
 	Protocol     string   `toml:"protocol"`

@@ -29,9 +29,13 @@ type bus struct {
 	takes, gap time.Duration
 	// habit turns the proper reply to a request into the bytes that are sent.
 	habit func(request, reply frame) []byte
+	// tries is how long a converter keeps the bus for a request to its dead unit, and line is that bus.
+	tries time.Duration
+	line  chan struct{}
 
 	mu      sync.Mutex
 	off     bool
+	dead    byte
 	replied time.Time
 	heard   []frame
 	latest  map[string]field.Sample
@@ -39,7 +43,7 @@ type bus struct {
 
 func onBus(t *testing.T, s field.Settings, story func(*bus)) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &bus{t: t, latest: map[string]field.Sample{}, habit: func(_, reply frame) []byte { return reply.bytes() }}
+		b := &bus{t: t, line: make(chan struct{}, 1), latest: map[string]field.Sample{}, habit: func(_, reply frame) []byte { return reply.bytes() }}
 		s.Address = "rtu:502"
 		b.device = tooltest.Must((&Clients{Dial: b.dial}).New(s))
 		story(b)
@@ -63,6 +67,10 @@ func (b *bus) dial(context.Context, string, time.Duration) (net.Conn, error) {
 			if deaf || !field.Sleep(b.t.Context(), b.takes) {
 				continue
 			}
+			if b.tries > 0 && !b.reaches(request.unit) {
+				go func() { _, _ = far.Write(refusal(request, unitSilent)) }()
+				continue
+			}
 			var reply []byte
 			b.locked(func() {
 				b.heard = append(b.heard, request)
@@ -74,6 +82,16 @@ func (b *bus) dial(context.Context, string, time.Duration) (net.Conn, error) {
 		}
 	}()
 	return near, nil
+}
+
+// reaches waits for the converter's bus, and reports whether a unit answers there.
+func (b *bus) reaches(unit byte) (alive bool) {
+	b.line <- struct{}{}
+	defer func() { <-b.line }()
+	if b.locked(func() { alive = unit != b.dead }); !alive {
+		field.Sleep(b.t.Context(), b.tries)
+	}
+	return alive
 }
 
 func span(pdu []byte) (from, count int) {
@@ -422,5 +440,88 @@ func TestTripsToADeadUnitHoldUpItsNeighboursForOneTimeoutAtMost(t *testing.T) {
 				b.t.Error(err, time.Since(began))
 			}
 		}
+	})
+}
+
+// behindAConverter runs a dead unit and a sound one on one bus, which is taken for so long by each request to the dead one.
+// It returns the sound one's points, and a coil of the dead one.
+func (b *bus) behindAConverter(tries, timeout time.Duration) (sound map[string]float64, dead field.Output) {
+	const deadUnit = 2
+	b.dead, b.tries = deadUnit, tries
+	all, settings := &Clients{Dial: b.dial}, field.Settings{Address: "rtu:502", Unit: new(byte(deadUnit))}
+	tooltest.Must(0, settings.Timeout.UnmarshalText([]byte(timeout.String())))
+	b.device = tooltest.Must(all.New(settings))
+	b.input(field.Address{At: "input 3", Type: "uint16"})
+	b.input(field.Address{At: "input 7", Type: "uint16"})
+	dead, first := b.coil(0), b.device
+	settings.Unit = nil
+	b.device = tooltest.Must(all.New(settings))
+	sound = b.bits(2, 3)
+	go func() { tooltest.Must(0, first.Run(b.t.Context())) }()
+	b.run(20 * time.Second)
+	return sound, dead
+}
+
+// staleShare returns the part of five minutes for which one of some points has no reading.
+func (b *bus) staleShare(points map[string]float64) (share float64) {
+	const looks = 3000
+	for range looks {
+		time.Sleep(100 * time.Millisecond)
+		for at := range points {
+			if s := b.sample(at); s.Err != nil || time.Since(s.Taken) > maxAge {
+				share += 1.0 / looks
+				break
+			}
+		}
+	}
+	return share
+}
+
+func TestDeadUnitThatTakesTheBusForLongIsTriedSeldomAndFoundAgain(t *testing.T) {
+	tooltest.Slow(t)
+	for _, timeout := range []time.Duration{defaultTimeout, 3 * time.Second} {
+		onBus(t, field.Settings{}, func(b *bus) {
+			sound, _ := b.behindAConverter(2400*time.Millisecond, timeout)
+			if share := b.staleShare(sound); share > 0.08 {
+				t.Errorf("with a timeout of %v the sound unit is unread for %.0f%% of the time", timeout, 100*share)
+			}
+			b.locked(func() { b.dead = 0 })
+			time.Sleep(35 * time.Second)
+			b.wantFresh(map[string]float64{"input 3": 3, "input 7": 7})
+		})
+	}
+}
+
+func TestDeadUnitThatTakesTheBusForLongNeverLeavesItsNeighbourUnread(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "IF3", "the sound unit is unread")
+	onBus(t, field.Settings{}, func(b *bus) {
+		sound, _ := b.behindAConverter(2400*time.Millisecond, defaultTimeout)
+		if share := b.staleShare(sound); share > 0 {
+			t.Errorf("the sound unit is unread for %.0f%% of the time", 100*share)
+		}
+	})
+}
+
+func TestUnitThatIsTriedSeldomGetsACommandAtOnceAndIsThenRead(t *testing.T) {
+	onBus(t, field.Settings{}, func(b *bus) {
+		_, coil := b.behindAConverter(2400*time.Millisecond, defaultTimeout)
+		b.locked(func() { b.dead = 0 })
+		began := time.Now()
+		if err := b.trip(coil); err != nil || time.Since(began) > time.Second {
+			t.Fatal(err, time.Since(began))
+		}
+		time.Sleep(time.Second)
+		b.wantFresh(map[string]float64{"input 3": 3})
+	})
+}
+
+func TestDeadUnitThatHoldsUpNoOtherIsFoundAgainAtOnce(t *testing.T) {
+	onBus(t, field.Settings{}, func(b *bus) {
+		sound, _ := b.behindAConverter(500*time.Millisecond, defaultTimeout)
+		b.wantFresh(sound)
+		b.locked(func() { b.dead = 0 })
+		time.Sleep(3 * time.Second)
+		b.wantFresh(map[string]float64{"input 3": 3})
 	})
 }

@@ -39,6 +39,7 @@ type link struct {
 	replies, silences int
 	// used is when conn was made or its last request ended, and replied when the last reply came.
 	used, replied time.Time
+	holdUp        holdUp
 }
 
 // request is what is asked of one unit.
@@ -69,6 +70,7 @@ func (l *link) rest(ctx context.Context) bool {
 
 // exchange returns an exception as an error, and keeps the unit's vital signs.
 func (l *link) exchange(ctx context.Context, r request) (reply, error) {
+	began := time.Now()
 	answer, err := l.attempt(ctx, r)
 	if err == nil && answer.pdu[0] == r.pdu[0]|exceptionBit {
 		err = exception(answer.pdu[1])
@@ -79,6 +81,7 @@ func (l *link) exchange(ctx context.Context, r request) (reply, error) {
 	}
 	if ctx.Err() == nil {
 		r.signs.note(err)
+		l.holdUp.note(r.client, began, err)
 	}
 	return answer, err
 }

@@ -155,7 +155,7 @@ func (b block) report(values []float64, taken time.Time, err error) {
 		case err != nil:
 			p.report(field.Sample{Err: err})
 		case p.meansNoValue(values[i]):
-			p.report(field.Sample{Err: fmt.Errorf("the device gives %v, which means that it has no value", values[i])})
+			p.report(field.Sample{Value: values[i], Taken: taken, Err: fmt.Errorf("the device gives %v: %w", values[i], field.ErrNoValue)})
 		default:
 			p.report(field.Sample{Value: values[i], Taken: taken})
 		}

@@ -99,6 +99,9 @@ func (a *asker) inTurn(ctx context.Context, lane lane, job func() error) (err er
 		case <-ctx.Done():
 		}
 	}
+	if err := a.signs.shunned(); err != nil && lane != commands {
+		return field.NotSent(err)
+	}
 	if doubted {
 		select {
 		case l.doubtful <- struct{}{}:

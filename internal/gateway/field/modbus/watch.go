@@ -30,13 +30,15 @@ type signs struct {
 	why    error
 	// missed is when a request last went unanswered.
 	missed time.Time
+	// costly is set if one of those requests has kept the other units from being read.
+	costly bool
 }
 
 func (s *signs) note(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if answered(err) {
-		s.heard, s.misses = time.Now(), 0
+		s.heard, s.misses, s.costly = time.Now(), 0, false
 	} else {
 		s.missed, s.misses, s.why = time.Now(), s.misses+1, err
 	}
