@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// Invariants A to C are judged as each command reaches its breaker. All here needs the night's lock.
+
+const (
+	// noticeWithin is how long a gateway may take to see something: a poll, and a look at it.
+	noticeWithin = nightPoll + 200*time.Millisecond
+	// These times are the manual's.
+	nightClearFor, stalledFor = 10 * second, 45 * second
+	nightStageSeconds         = 10
+)
+
+// noticed reports whether something has happened, and long enough ago for a gateway to know.
+func noticed(at time.Time) bool { return !at.IsZero() && time.Since(at) > noticeWithin }
+
+// judgeCommand returns whose it is. One that finds the breaker as it wants it does no harm.
+func (n *night) judgeCommand(b *nightBreaker, trip bool, o *verify.Outcome) nightHand {
+	by := handOf(o)
+	n.tell("    %v gets a %s of %s, %s", b, map[bool]string{true: "trip", false: "close"}[trip], by, o.ID)
+	if !trip && b.lastClose == o {
+		n.wrong("B: a close is repeated", b)
+	}
+	if b.open != trip {
+		n.judgeUndoing(b, trip, by, o)
+		n.judgeAmount(trip, by)
+	}
+	if b.open && !trip {
+		n.judgeClose(b, by)
+	}
+	if !trip {
+		b.lastClose = o
+	}
+	return by
+}
+
+// judgeUndoing is A: no automatic move undoes another's, but for a sag's trip, and none follows a resume.
+func (n *night) judgeUndoing(b *nightBreaker, trip bool, by nightHand, o *verify.Outcome) {
+	if by == handName || by == handShed || by == handSag && trip {
+		return
+	}
+	byOthers := noticed(b.moved) && (b.by == handCrew || b.by == handProtection || b.by == handName)
+	m, _ := o.Step()
+	switch {
+	case !trip && noticed(b.heldByName):
+		n.wrong("A: what is open by name is closed", b)
+	case by == handSag: // A reserve is closed whoever has opened it.
+	case byOthers && (!trip || by != handOrder):
+		n.wrong("A: another hand's move is undone", b)
+	case !trip && by != handUnshed && noticed(b.heldByHand):
+		n.wrong("A: a shed by hand is undone", b)
+	case by == handOrder && trip && noticed(b.closedByPerson) && b.closedByPerson.After(n.order.began):
+		n.wrong("A: an order trips what a person has closed since it began", b)
+	case by == handOrder && trip && n.order.yielded:
+		n.wrong("A: an order goes on after SCADA has taken over", b)
+	case by == handOrder && trip && b.spared:
+		n.wrong("A: a spared feeder is shed", b)
+	case by == handOrder && trip && m.Since != 0 && n.standsDown() && noticed(n.stoodDown):
+		n.wrong("A: an order goes on in a stand-down", b)
+	case by == handOrder && n.order.began.Before(n.resumed), by == handRestore && b.moved.Before(n.resumed) && n.shed.Before(n.resumed):
+		n.wrong("A: a resume switches", b)
+	case by != handOrder && !trip && b.by == handOrder && !b.spared && b.moved.After(n.order.began) && n.offByOrder() <= n.order.mw():
+		n.wrong("A: a restore undoes an order", b)
+	case by == handRestore && trip && b.by != handSag:
+		n.wrong("A: a restore opens what no sag has closed", b)
+	}
+}
+
+// judgeClose is B: none in a sag or just after, in a stand-down, after a lockout, twice, or beyond a stage.
+func (n *night) judgeClose(b *nightBreaker, by nightHand) {
+	y, automatic := b.yard, by == handOrder || by == handRestore
+	switch {
+	case n.standsDown() && noticed(n.stoodDown):
+		n.wrong("B: a close in a stand-down", b)
+	case noticed(b.locked):
+		n.wrong("B: a close under a lockout", b)
+	case by == handSag && b.reserved.After(y.sagged) && y.sags():
+		n.wrong("B: a reserve is closed twice in a sag", b)
+	case by == handSag:
+		b.reserved = time.Now()
+	case y.sags() && noticed(y.sagged):
+		n.wrong("B: a close in a sag", b)
+	case automatic && time.Since(y.calmed) < nightClearFor-noticeWithin && y.started.Before(y.calmed.Add(-second)):
+		n.wrong("B: a close within clear_for", b)
+	case by != handName && b.lockedWhileOff.After(n.ordered):
+		n.wrong("B: a close after a lockout, with no new order", b)
+	case by == handOrder && n.order.RotateSeconds == 0 && !b.spared:
+		if n.staged.After(n.order.began) && time.Since(n.staged) < nightStageSeconds*second-noticeWithin {
+			n.wrong("B: a close beyond a stage", b)
+		}
+		n.staged = time.Now()
+	}
+}
+
+// judgeAmount is C: an order trips only if too little is off, or if a close then follows.
+func (n *night) judgeAmount(trip bool, by nightHand) {
+	switch {
+	case by != handOrder:
+	case trip && n.offByOrder() >= n.order.mw():
+		n.surplusTrips = append(n.surplusTrips, time.Now())
+	case !trip:
+		n.order.closes++
+		n.surplusTrips = n.surplusTrips[min(1, len(n.surplusTrips)):]
+	}
+}
+
+// judgeSurplus gives up on a trip's close. The desk can plan only by what has reached it, and a close waits for any fault or sag that comes after the trip.
+func (n *night) judgeSurplus() {
+	const known, follows = 3 * second, 15 * second
+	for len(n.surplusTrips) > 0 && time.Since(n.surplusTrips[0]) > follows {
+		if n.faults == 0 && n.disturbed.Before(n.surplusTrips[0].Add(-known)) {
+			n.wrong("C: a trip with enough off, and no close follows", n.offByOrder())
+		}
+		n.surplusTrips = n.surplusTrips[1:]
+	}
+}

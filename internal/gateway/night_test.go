@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"context"
+	flags "flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// A night joins real gateways and real desks on the fake clock. A list of tallies stands for the mesh, and a model holds the true breakers.
+// It is judged by those breakers, by the tallies that anybody can read, and by what commands and health points show. See journal/switching-nights.md.
+
+var (
+	firstNight = flags.Uint64("night.seed", 1, "the seed of the first night")
+	nightCount = flags.Uint64("night.count", 0, "how many nights to play, if not CI's")
+	nightKinds = flags.String("night.kinds", "", "the kinds of event to draw from, with commas between. The default is all")
+	nightTold  = flags.Bool("night.tell", false, "print the story of a night that passes too")
+	nightLogs  = flags.Bool("night.logs", false, "add the gateways' logs to the story")
+)
+
+// night is one story. Its lock guards all of it. Gateways call in under their own locks, so none is called under this one.
+type night struct {
+	t    *testing.T
+	ctx  context.Context
+	draw *rand.Rand
+	// kinds are those of its events. Each night has few, so that they meet.
+	kinds []nightKind
+	began time.Time
+	// doings are the events under way, and parts all else that runs.
+	doings, parts sync.WaitGroup
+
+	mu sync.Mutex
+	nightGrid
+	nightMesh
+	nightRecord
+	yards   []*nightYard
+	centres []*nightCentre
+
+	storyMu sync.Mutex
+	story   strings.Builder
+	// wrongs holds the invariants that it has broken.
+	wrongs map[string]bool
+}
+
+func TestNoBreakerMovesWronglyAndNoShedIsMissedInSilenceOnDrawnNights(t *testing.T) {
+	tooltest.Slow(t)
+	if *nightCount == 0 {
+		t.Skip("give -night.count")
+	}
+	counts := eachSeed(t, *firstNight, *nightCount, func(t *testing.T, seed uint64, counts map[string]int) {
+		var n *night
+		synctest.Test(t, func(t *testing.T) { n = playNight(t, seed, kindsNamed(t, *nightKinds)) })
+		counts["moves"], counts["calm screens"] = n.moves, n.calmScreens
+		for what := range n.wrongs {
+			counts[what], counts["nights that failed"] = 1, 1
+		}
+		if len(n.wrongs) > 0 {
+			t.Errorf("night %d: %s\n%s", seed, strings.Join(slices.Sorted(maps.Keys(n.wrongs)), "; "), &n.story)
+		} else if *nightTold {
+			t.Logf("night %d\n%s", seed, &n.story)
+		}
+	})
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%6d %s", counts[what], what)
+	}
+}
+
+func playNight(t *testing.T, seed uint64, kinds []nightKind) *night {
+	ctx, end := context.WithCancel(t.Context())
+	n := &night{t: t, ctx: ctx, draw: rand.New(rand.NewPCG(seed, 0)), began: time.Now(), wrongs: map[string]bool{}}
+	n.drawKinds(kinds)
+	n.buildGrid()
+	n.buildMesh()
+	n.buildYards()
+	n.buildCentres()
+	n.parts.Go(n.keepWatch)
+	time.Sleep(8 * second)
+	n.playEvents()
+	n.dawn()
+	end()
+	for _, y := range n.yards {
+		y.stop(false)
+	}
+	n.parts.Wait()
+	return n
+}
+
+func (n *night) with(do func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	do()
+}
+
+// holds is with for a question.
+func (n *night) holds(ask func() bool) (so bool) {
+	n.with(func() { so = ask() })
+	return so
+}
+
+// tell adds a line to the story, which begins with the seconds since nightfall.
+func (n *night) tell(format string, args ...any) {
+	n.storyMu.Lock()
+	defer n.storyMu.Unlock()
+	fmt.Fprintf(&n.story, "%6.1f %s\n", time.Since(n.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// wrong notes a broken invariant. It needs the night's lock.
+func (n *night) wrong(what string, about any) {
+	if !n.wrongs[what] {
+		n.tell("WRONG %s: %v", what, about)
+	}
+	n.wrongs[what] = true
+}
