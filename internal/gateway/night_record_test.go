@@ -107,6 +107,13 @@ func (n *night) recordDirective(authority string, given *step.Directive) {
 			n.resumed = time.Now()
 		}
 	}
+	for _, word := range given.Words { // It ends an `open` that has never taken.
+		for _, b := range n.breakersAt(word.Feeders) {
+			if !b.open {
+				b.heldByName = time.Time{}
+			}
+		}
+	}
 	for _, b := range n.breakersAt(given.Feeders) {
 		switch given.Do {
 		case step.Open:

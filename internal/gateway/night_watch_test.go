@@ -113,7 +113,7 @@ func (n *night) judgeCalmScreen(c *nightCentre, v *qmeshv1.SheddingView) {
 	for _, f := range v.GetFeeders() {
 		for _, b := range n.breakersAt([]int{int(f.GetNumber())}) {
 			state := f.GetState()
-			on := state == qmeshv1.FeederView_STATE_ON || state == qmeshv1.FeederView_STATE_SPARED
+			on := state == qmeshv1.FeederView_STATE_ON || state == qmeshv1.FeederView_STATE_SPARED || state == qmeshv1.FeederView_STATE_FAILED_TO_OPEN
 			if state != qmeshv1.FeederView_STATE_SILENT && on == b.open || state == qmeshv1.FeederView_STATE_OFF && b.by != handOrder {
 				n.wrong("E: a calm screen has a feeder wrong", []any{c, b, state, b.by})
 			}
