@@ -24,7 +24,7 @@ groups:
           runbook: docs/gateway.md#alarms
 
       - alert: QmeshGatewayIsNotFit
-        expr: qmesh_gateway_health{point=~"bad_links|bad_points|bad_disk|unsure"} > 0
+        expr: qmesh_gateway_health{point=~"bad_links|bad_points|bad_disk|bad_clock|unsure"} > 0
         for: 30s
         labels: {severity: page}
         annotations:

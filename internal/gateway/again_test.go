@@ -22,7 +22,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestShedThatNoProposerHasMissedIsOrderedAgainUntilItIsFinishedOrItsSagEnds(t *testing.T) {
+func TestShedThatNoProposerHasMissedIsOrderedAgainUntilItsSagEnds(t *testing.T) {
 	tooltest.Slow(t)
 	for hertz, commands := range map[float64]string{49.3: "trip=1", 49.7: ""} {
 		hosttest.Test(t, func(t *testing.T) {
@@ -43,11 +43,11 @@ func TestShedThatNoProposerHasMissedIsOrderedAgainUntilItIsFinishedOrItsSagEnds(
 			if n := proposals(49.3, field.ErrNotSent); n != 2 {
 				t.Fatalf("%d proposals while a gateway could not trip", n)
 			}
-			answer, alarm := field.ErrNotSent, missed
+			answer, alarm, repeats := field.ErrNotSent, missed, 0
 			if commands != "" {
-				answer, alarm = nil, ""
+				answer, alarm, repeats = nil, "", 3
 			}
-			if n := proposals(hertz, answer) + proposals(hertz, nil); n != 0 {
+			if n := proposals(hertz, answer) + proposals(hertz, nil); n != repeats {
 				t.Errorf("%d more proposals at %v Hz", n, hertz)
 			}
 			all[1].want(0, commands, alarm)

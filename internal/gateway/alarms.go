@@ -32,7 +32,7 @@ type logged struct {
 // alarmOf needs the gateway's lock.
 func (o *output) alarmOf(v switchgear.View) switchgear.Alarm {
 	for _, u := range []*unusable{o.unjudged, o.stray} {
-		if u == nil || (u == o.stray && v.Own.Sub(u.Expires) > strayShown) {
+		if u == nil || (u == o.stray && v.Earliest.Sub(u.Expires) > strayShown) {
 			continue
 		}
 		// It is dealt with once a later order has come for the output.
@@ -46,6 +46,9 @@ func (o *output) alarmOf(v switchgear.View) switchgear.Alarm {
 // review logs what has changed about an output. It needs the gateway's lock.
 func (g *Gateway) review(o *output, v switchgear.View) {
 	last, a, conflict := &o.logged, o.alarmOf(v), o.Conflict(v)
+	if unshed := g.questions[o.subject].unshed(o, v); unshed.Kind != "" && (a.Kind == "" || a.Kind == unconfirmed) {
+		a = unshed
+	}
 	if t := o.Confirmed(); t != nil && t != last.confirmed {
 		last.confirmed = t
 		g.logOutput(slog.LevelInfo, "output confirmed", o, t)
@@ -111,6 +114,7 @@ func (g *Gateway) countAlarms() map[string]float64 {
 	}
 	counts["needs_settings"] += flag(g.closerUnknown)
 	counts["stands_down"], counts["unsure"] = flag(g.halt.By != ""), flag(g.unsure())
+	counts["bad_clock"] = flag(g.badClock)
 	counts["differs"], counts["watch_only"] = float64(len(g.differs)), flag(g.mesh.WatchOnly)
 	return counts
 }

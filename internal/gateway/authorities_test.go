@@ -17,8 +17,8 @@ func (b *bench) orderInTheSouth(proposer, question, winner string) {
 
 func TestSagThatReturnsAfterAnotherAuthoritysRestoreIsProposedAgain(t *testing.T) {
 	onBench(t, declared, func(b *bench) {
-		b.set("frequency", 49.3)
-		b.shed("trip=1")
+		b.sag(49.3, "30")
+		b.want(10*second, "trip=1", "")
 		b.set("frequency", 49.7)
 		b.orderInTheSouth("dispatcher", "restore", "restore")
 		b.wantAsked(5*second, "")

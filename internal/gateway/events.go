@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -26,19 +25,11 @@ const (
 type event struct {
 	// first began it, and newest is its last. level is the first that asked for the most, unless one for less came after it had expired.
 	first, level, newest *order
-	// sure is the most that its conclusive tallies have ordered. Some gateways may act on no other.
-	sure int
+	// sure holds its conclusive tallies. Some gateways may act on no other.
+	sure []*order
 	// sheds holds the gateways' orders that have shed more than any later one by hand, and restored how far each question has restored since.
 	sheds    []*order
 	restored map[string]int
-}
-
-// meshClocks has the host's date for both, if that is known. The host dates the gateway's proposals, so this machine's clock does not come into them.
-func (g *Gateway) meshClocks() switchgear.Clocks {
-	now := g.clocks()
-	now.Own = cmp.Or(g.hostTime(), now.Own)
-	now.Latest = now.Own
-	return now
 }
 
 // eventOf goes by the authority that the gateway proposes to, whose other gateways may obey no other. It needs the gateway's lock.
@@ -46,16 +37,18 @@ func (g *Gateway) eventOf(subject string) (e event) {
 	e.restored = map[string]int{}
 	for _, o := range g.state.Orders {
 		q := g.questions[o.Question]
-		if q == nil || q.subject != subject || o.Authority != g.mesh.Authority || o.Void || o.Unconfirmed || (o.Stranger && q.takesBack(o.Winner)) {
+		if q == nil || q.subject != subject || o.Authority != g.mesh.Authority || o.Unconfirmed || (o.Stranger && q.takesBack(o.Winner)) {
 			continue
 		}
-		e.noteShedLoad(q, o)
 		followUp := e.newest != nil && e.newest.Question == q.name && o.Follows(&e.newest.Order)
+		if held := followUp && e.first.ByHand && e.first.Opened.After(g.putBack) && q.depth(o.Winner) <= q.depth(e.first.Winner); !held || q.restoring() {
+			e.noteShedLoad(q, o)
+		}
 		if !followUp {
-			e.first, e.sure = o, 0
+			e.first, e.sure = o, nil
 		}
 		if !o.Bound {
-			e.sure = max(e.sure, q.depth(o.Winner))
+			e.sure = append(e.sure, o)
 		}
 		if !followUp || q.depth(o.Winner) > q.depth(e.level.Winner) || (o.Winner != e.level.Winner && o.Opened.After(e.newest.Expires)) {
 			e.level = o
@@ -194,20 +187,23 @@ func (g *Gateway) needOf(q *question) need {
 	defer g.mu.Unlock()
 	e, now := g.eventOf(q.subject), g.meshClocks()
 	n, lasts := need{depth: 1 + q.depth(option), level: e.level}, e.lasts(q, now.Own)
+	// While a sag lasts, a shed is always in force. So a gateway that returns, a slow line and a breaker that has been closed all get one.
+	repeats := q.reserve || !q.takesBack(option)
+	meets := func(o *order) bool {
+		return q.depth(o.Winner) >= q.depth(option) && (!repeats || now.Left(&o.Order) > 0)
+	}
 	switch {
 	case option == "", q.restoring() && g.feeders[g.mesh.Authority].StandsDown():
 		return need{}
-	case lasts && q.depth(option) > min(q.depth(e.level.Winner), e.sure):
+	case lasts && (q.depth(option) > q.depth(e.level.Winner) || !slices.ContainsFunc(e.sure, meets)):
 		return n
 	case q.restoring():
 		if e.awaitsRestore(q, option, now) || g.dipOutlasted(q, e.newest, now) {
 			return n
 		}
-	case !lasts, q.shedsLoad() && e.newest.Opened.Before(g.putBack):
+	case !lasts, repeats && e.newest.Opened.Before(g.putBack):
 		return n
 	case now.Left(&e.newest.Order) == 0 && !q.watchedSince(e.newest): // It may have missed the calm between two events.
-		return n
-	case e.newest.pleaded:
 		return n
 	}
 	if o := g.unfinished(q, option); o != nil {
@@ -217,6 +213,16 @@ func (g *Gateway) needOf(q *question) need {
 		return n
 	}
 	return need{}
+}
+
+// unfinished returns an output at which another order for an option could do what the last has not. It needs the gateway's lock.
+func (g *Gateway) unfinished(q *question, option string) *output {
+	for _, row := range q.switches {
+		if o := row.output; o.WantsAgain(q.name, g.view(o)) != nil && q.rowFor(o, option) == row {
+			return o
+		}
+	}
+	return nil
 }
 
 // dipOutlasted reports whether gateways' restore has expired while a dip, too brief for a shed, held closes back. It needs the gateway's lock.

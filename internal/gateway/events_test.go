@@ -23,18 +23,28 @@ func (b *bench) sag(hertz float64, amount string) {
 	b.automatic("shed", amount)
 }
 
-func TestSagThatDeepensIsAskedAboutAgainAndOneThatStaysIsNot(t *testing.T) {
-	tooltest.Slow(t)
+func TestSagIsAskedAboutAgainOnlyIfItDeepensOrItsShedHasExpired(t *testing.T) {
 	onBench(t, declared, func(b *bench) {
 		b.sag(49.3, "30")
-		b.wantAsked(time.Minute, "")
+		b.wantAsked(10*second, "")
 		b.restart(second)
-		b.wantAsked(time.Minute, "")
+		b.wantAsked(10*second, "")
 		b.sag(48.5, "60")
 		b.set("frequency", 49.3)
-		b.wantAsked(50*time.Minute, "")
+		b.wantAsked(validFor-second, "")
 		b.want(0, "trip=1", "")
-		b.wantAsked(10*time.Minute+second, "shed")
+		b.wantAsked(2*second, "shed")
+	})
+}
+
+func TestLastingSagIsOneEventUntilRepeatAfter(t *testing.T) {
+	tooltest.Slow(t)
+	onBench(t, strings.Replace(oldPulse, "propose = { below = 49.5 }", "propose = { below = 49.5, repeat_after = '12m' }", 1), func(b *bench) {
+		b.set("frequency", 49.3)
+		b.grantSheds(12*time.Minute - second)
+		b.want(0, "trip=1", unconfirmed)
+		b.grantSheds(time.Minute)
+		b.want(0, "trip=1", unconfirmed)
 	})
 }
 
@@ -75,9 +85,10 @@ func TestGatewayThatCouldNotSeeTheCalmAsksAgainThoughItsOwnBreakerShowsTheShed(t
 func TestShortRestartInASagRepeatsNoPulse(t *testing.T) {
 	onBench(t, oldPulse, func(b *bench) {
 		b.sag(49.3, "30")
-		time.Sleep(time.Minute)
+		b.grantSheds(70 * second)
 		b.restart(2 * second)
-		b.wantAsked(time.Minute, "")
+		b.wantAsked(10*second, "")
+		b.grantSheds(time.Minute)
 		b.sag(48.5, "60")
 		b.want(5*second, "trip=1", unconfirmed)
 	})
@@ -92,7 +103,7 @@ func TestShedThatWasMissedOrUndoneInASagIsAskedForAgain(t *testing.T) {
 		b.wantAsked(2*second, "shed")
 		b.with(func() { b.lost = false })
 		b.automatic("shed", "30")
-		b.want(time.Minute, "trip=1", "")
+		b.want(10*second, "trip=1", "")
 		b.set("position", 0)
 		b.wantAsked(second, "shed")
 	})
@@ -136,6 +147,7 @@ func TestRestoreIsNotProposedSoEarlyThatItWouldExpireBeforeTheShed(t *testing.T)
 func TestRestoreThatWaitedAllItsLifeForNewsIsProposedAgain(t *testing.T) {
 	onBench(t, declared, func(b *bench) {
 		b.sag(49.3, "30")
+		b.set("frequency", 49.7)
 		time.Sleep(time.Minute)
 		b.with(func() { b.cutOff = true })
 		b.automatic("restore", "restore")

@@ -75,6 +75,8 @@ type Gateway struct {
 	closerUnknown bool
 	// putBack is the date of the newest close outside the events, after which no earlier shed is whole.
 	putBack time.Time
+	// badClock is set while this machine's clock, its host's and the voters' differ.
+	badClock bool
 	// halt is what the stand-downs say, and directed is set from a new directive until its stamp is written.
 	halt     switchgear.Halt
 	directed bool
@@ -315,7 +317,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	tasks := append(g.tasks(func(ctx context.Context, q *question) error { return g.ask(ctx, g.agent, q) }), g.vote, g.showHealth, g.feedWatchdog)
 	tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "reporting", g.mailReports) })
-	tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "the exchange of unfinished sheds", g.exchangePleas) })
 	if g.metrics != "" {
 		tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "the metrics server", g.serveMetrics) })
 	}

@@ -30,7 +30,7 @@ const (
 
 // The names of the health points. The second kind comes from the host's status, which needs the viewer's credential.
 var (
-	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", "bad_links", "bad_disk", "needs_settings", "holds", "differs", "watch_only", "handover_waits", "stands_down", "unsure", missed, mismatched, conflicting, heldBack, unconfirmed}
+	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", "bad_links", "bad_disk", "bad_clock", "needs_settings", "holds", "differs", "watch_only", "handover_waits", "stands_down", "unsure", missed, mismatched, conflicting, heldBack, unconfirmed}
 	viewerHealth = []string{"ready", "quorum", "links_up", "spare_hosts", "quarantined", "suspect"}
 )
 

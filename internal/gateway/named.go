@@ -31,8 +31,8 @@ func (g *Gateway) enterNamed() {
 				given.Breaker = o.name
 			}
 		}
-		if given.Breaker != "" && g.add(given) {
-			g.voidFarOrders(given)
+		if given.Breaker != "" {
+			g.add(given)
 		}
 	}
 	g.newNamed = nil

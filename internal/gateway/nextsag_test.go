@@ -47,13 +47,13 @@ func TestProposerWhoseMeterWasDeadThroughTheCalmAsksInTheNextSag(t *testing.T) {
 	for _, tables := range []string{shedHead, latched} {
 		onBench(t, tables, func(b *bench) {
 			b.sag(49.3, "30")
-			b.wantAsked(time.Minute, "")
+			b.wantAsked(10*second, "")
 			b.restart(0) // A short gap hides no calm.
-			b.wantAsked(time.Minute, "")
+			b.wantAsked(15*second, "")
 			b.set("frequency", 0)
 			time.Sleep(time.Minute)
 			b.sag(49.3, "30")
-			b.wantAsked(time.Minute, "")
+			b.wantAsked(validFor, "")
 		})
 	}
 }
@@ -92,7 +92,7 @@ func TestGatewayThatCatchesUpOnTwoEventsStillAsksForMore(t *testing.T) {
 		b.g.enter(b.saved)
 		b.wantAsked(second, "shed")
 		b.automatic("shed", "60")
-		b.wantAsked(time.Minute, "")
+		b.wantAsked(validFor, "")
 	})
 }
 
@@ -122,6 +122,7 @@ func TestRestoreIsNotProposedAgainIfItsLockoutWasSetWhileItWaited(t *testing.T) 
 	tooltest.Slow(t)
 	onBench(t, declared, func(b *bench) {
 		b.sag(49.3, "30")
+		b.set("frequency", 49.7)
 		time.Sleep(time.Minute)
 		b.with(func() { b.cutOff = true })
 		b.automatic("restore", "restore")
@@ -174,7 +175,7 @@ func TestSagThatReturnsAfterACloseByNameIsProposedAgain(t *testing.T) {
 			b.set("frequency", 49.3)
 			b.wantAsked(second, "shed")
 			b.automatic("shed", "30")
-			b.wantAsked(time.Minute, "")
+			b.wantAsked(validFor, "")
 			b.want(0, map[bool]string{true: "trip=1 shut=1 trip=1", false: "trip=1"}[breaker == "site/feeder"], "")
 		})
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/siem"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -61,8 +60,6 @@ type order struct {
 	watchedFrom time.Time
 	// unchecked is set if End rests on two clocks of which the voters had said nothing.
 	unchecked bool
-	// pleaded is set once another gateway has said that it could not finish it.
-	pleaded bool
 }
 
 // kind is equal for two orders of which the newer says all that the older does.
@@ -161,9 +158,7 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 		given.Opposed = q.namesBreaker && opposed(outcome, q.otherwise)
 		g.notePutBack(q, given)
 		given.watchedFrom = time.Now().Add(min(0, given.Opened.Sub(g.meshClocks().Own)))
-		if g.add(given) {
-			g.voidFarOrders(given)
-		}
+		g.add(given)
 	}
 	g.enterSteps()
 	g.prune()
@@ -172,6 +167,12 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 }
 
 func (g *Gateway) placeOf(given *order) (at int, found bool) {
+	same := func(o *order) bool {
+		return o.Authority == given.Authority && o.Slot == given.Slot && o.Opened.Equal(given.Opened)
+	}
+	if at = slices.IndexFunc(g.state.Orders, same); at >= 0 { // A void one no longer lies at its date.
+		return at, true
+	}
 	return slices.BinarySearchFunc(g.state.Orders, given, func(a, b *order) int { return a.Compare(&b.Order) })
 }
 
@@ -187,7 +188,9 @@ func (g *Gateway) add(given *order) (isNew bool) {
 	}
 	hostAhead := g.hostAhead(given.Authority)
 	given.Seen, given.End = time.Now(), g.clock.End(given.Opened, given.Expires, hostAhead)
-	given.unchecked = hostAhead == 0 && !given.Over
+	if given.unchecked = hostAhead == 0 && !given.Over; given.Over && given.End.After(given.Seen) {
+		given.End = given.Seen
+	}
 	ours := given.Dispatched() || !q.namesBreaker
 	for _, o := range g.outputs {
 		switch t := g.closeTask(o, given); {
@@ -214,34 +217,17 @@ func (g *Gateway) add(given *order) (isNew bool) {
 	return ours
 }
 
-// voidFarOrders sets aside the orders that were saved while the voters' clocks ran ahead. Each would outrank every true order until
-// its date. That looks like a true order seen by a slow clock, until one that its opener did not know comes in its own time.
-func (g *Gateway) voidFarOrders(o *order) {
-	now := g.clocks()
-	if !now.InForce(&o.Order) || !o.Opened.After(g.clock.Began()) {
-		return
-	}
-	proved := false // What is dated later than one such order of its authority is no truer, unless a late tally and a slow clock can explain that one.
-	for _, far := range g.state.Orders {
-		ahead := far.Opened.Sub(now.Latest) > tally.ClockAllowance && o.Seen.Sub(far.Seen) > justNow
-		unaware := o.Authority == far.Authority && o.Slot > far.Previous
-		proved = proved || (ahead && unaware && far.Opened.Sub(now.Latest) > time.Minute)
-		if !far.Void && ahead && (unaware || o.Authority != far.Authority || proved) {
-			if far.Void = true; far.Step && g.hasTable(far.Authority) {
-				g.feeders[far.Authority].ledger.DropFrom(far.Slot)
-			}
-			g.log.Warn("order is passed over, since it was saved under clocks that ran ahead", "authority", far.Authority, "slot", far.Slot, "id", far.ID)
-		}
-	}
-}
-
 // prune bounds the orders. It keeps the newest of each kind, since that outranks older ones which may come again.
 func (g *Gateway) prune() {
 	now, kinds, counts := g.clocks(), map[any]bool{}, map[string]int{}
-	var kept []*order
+	var kept, beginnings []*order
+	for name := range g.questions { // A lasting event outgrows keptOrders.
+		e := g.eventOf(name)
+		beginnings = append(beginnings, e.first, e.level)
+	}
 	for _, o := range slices.Backward(g.state.Orders) {
 		kind := o.kind()
-		needed := !kinds[kind] || counts[o.Question] < keptOrders || now.Left(&o.Order) > 0 ||
+		needed := !kinds[kind] || slices.Contains(beginnings, o) || counts[o.Question] < keptOrders || now.Left(&o.Order) > 0 ||
 			slices.ContainsFunc(g.outputs, func(out *output) bool { return out.Needs(&o.Order) })
 		kinds[kind] = true
 		if counts[o.Question]++; needed {
@@ -259,6 +245,7 @@ func (g *Gateway) prune() {
 // age ends the orders whose time has run out, and brings an expiry forward if a later manifest has. It also takes up that one's feeder table.
 // It needs the gateway's lock.
 func (g *Gateway) age() {
+	g.followClocks()
 	g.followTables()
 	g.followBoards()
 	g.dropClosed()
@@ -304,6 +291,9 @@ func (g *Gateway) noteStray(outcome *verify.Outcome) {
 	}
 	if q.asks(outcome.Options, outcome.Ordered) {
 		g.oweAnswer(outcome)
+		if !automatic(outcome.ID) && !q.restoring() && outcome.Winner == q.otherwise { // Another gateway may have a level that this puts back.
+			g.noteClose(orderOf(outcome, q.name))
+		}
 		return
 	}
 	stray := &unusable{

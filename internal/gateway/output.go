@@ -50,8 +50,10 @@ type output struct {
 	// unjudged and stray are saved orders for it that cannot be verified, and that do not match the file. Each may be nil.
 	unjudged, stray *unusable
 	logged          logged
-	feeder          feeder
-	before          before
+	// askedSince is since when the gateway's own meter has asked for more of it than is shed.
+	askedSince time.Time
+	feeder     feeder
+	before     before
 	// pretended is nil unless the gateway only watches.
 	pretended *pretence
 }
@@ -139,16 +141,12 @@ func (o *output) reading() (r switchgear.Reading) {
 	return o.pretended.over(r)
 }
 
-// clocks reads the time.
-func (g *Gateway) clocks() switchgear.Clocks {
-	return switchgear.Clocks{Now: time.Now(), Up: g.machine.uptime(), Own: g.clock.Own(), Latest: g.clock.Latest()}
-}
-
 // view needs the gateway's lock.
 func (g *Gateway) view(o *output) switchgear.View {
 	v := switchgear.View{Clocks: g.clocks(), Position: o.reading(), Standby: o.standby, Since: o.since, Nameless: g.mesh.Closer != "" && g.state.Agent == ""}
 	if q := g.questions[o.subject]; q != nil {
 		v.Meter, v.Recovered = q.meter, g.halt.By == "" && slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.overdueFor(o) })
+		v.AwaitsRestore = q.point == nil && len(q.restoredBy) > 0
 	}
 	v.Lockout = sightOfAll(o.restoreLockouts)
 	v.Grid = func(t *switchgear.Task) switchgear.Grid { return g.gridFor(o, t, v.Clocks) }

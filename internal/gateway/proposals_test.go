@@ -9,13 +9,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestProposerWhoseOwnClockIsWrongAsksOnceInASag(t *testing.T) {
+func TestProposerWhoseOwnClockIsWrongAsksOnceWhileAShedIsInForce(t *testing.T) {
 	for _, off := range []time.Duration{40 * second, -40 * second} {
 		onBench(t, shedHead, func(b *bench) {
 			b.offsetClocks(off, 0)
 			b.restart(0)
 			b.sag(49.3, "30")
-			b.wantAsked(time.Minute, "")
+			b.wantAsked(validFor, "")
 		})
 	}
 }
@@ -26,7 +26,7 @@ func TestNeighboursShedKeepsNoProposerFromAskingItsOwnAuthority(t *testing.T) {
 		o.Authority = "south"
 		b.give(o)
 		b.sag(49.3, "30")
-		b.wantAsked(time.Minute, "")
+		b.wantAsked(validFor, "")
 		b.want(0, "trip=1", "")
 	})
 }
@@ -38,7 +38,7 @@ func TestTallyThatSaysOnlyAtLeastSetsALevelAndIsAskedAgain(t *testing.T) {
 		b.wantAsked(2*second, "shed")
 		b.want(0, "mw=30", "")
 		b.automatic("shed", "30")
-		b.wantAsked(time.Minute, "")
+		b.wantAsked(validFor, "")
 	})
 }
 

@@ -51,6 +51,8 @@ type question struct {
 	// unbroken since when it has been seen so often that no event can have ended. holdsSince is zero unless it holds now.
 	held, unbroken, holdsSince time.Time
 	meter                      switchgear.Meter
+	// meterSince is holdsSince for a question that need not propose.
+	meterSince time.Time
 }
 
 func (q *question) restoring() bool { return q.subject != q.name }

@@ -49,7 +49,7 @@ func (g *Gateway) sag() (sag bool, unread error) {
 	sag, unread = readSag(g.sagQuestions(""))
 	for _, q := range g.questions {
 		inForce := func(o *order) bool {
-			return o.Question == q.name && !o.ByHand && !o.Void && !q.takesBack(o.Winner) && now.Left(&o.Order) > 0
+			return o.Question == q.name && !o.ByHand && !q.takesBack(o.Winner) && now.Left(&o.Order) > 0
 		}
 		sag = sag || (q.shedsLoad() && !q.local && (q.meter.InEvent() || slices.ContainsFunc(g.state.Orders, inForce)))
 	}
@@ -84,7 +84,7 @@ func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) 
 			grid = switchgear.Unread
 		case q.asksToShed(s.Value) && q.asksMoreOf(o, t, s.Value):
 			return switchgear.Sagging
-		case !t.InPerson() && q.meter.SaggedSince(now.OpenedAt(t.Order)): // Its voters knew nothing of this sag.
+		case !t.InPerson() && q.meter.Sagged():
 			return switchgear.Sagging
 		}
 	}
@@ -101,7 +101,7 @@ func (g *Gateway) awaitsLocalRestore(shed *question) bool {
 		return false
 	}
 	for _, o := range slices.Backward(g.state.Orders) {
-		if q := g.questions[o.Question]; q != nil && q.subject == shed.subject && !o.Void && (!o.Stranger || !q.takesBack(o.Winner)) {
+		if q := g.questions[o.Question]; q != nil && q.subject == shed.subject && (!o.Stranger && !o.Void || !q.takesBack(o.Winner)) {
 			return !q.takesBack(o.Winner)
 		}
 	}
@@ -130,6 +130,34 @@ func (q *question) lookAtMeter() (holds bool) {
 	default:
 		holds = q.asksToShed(value)
 	}
-	q.meter.Look(now, holds)
+	if q.meter.Look(now, holds); !holds {
+		q.meterSince = time.Time{}
+	} else if q.meterSince.IsZero() {
+		q.meterSince = now
+	}
 	return holds
+}
+
+// unshedAfter is how much longer than a proposal's wait a gateway's own meter may ask for an output in vain before it pages.
+const unshedAfter = 10 * time.Second
+
+// unshed returns the alarm of an output that the gateway's own meter has long asked to be shed, whatever has been ordered. It needs the gateway's lock.
+func (q *question) unshed(o *output, v switchgear.View) switchgear.Alarm {
+	if q == nil || q.meterSince.IsZero() || o.Sense != switchgear.Contact || o.Unsigned {
+		return switchgear.Alarm{}
+	}
+	option := q.shedAsked()
+	row, r := q.rowFor(o, option), o.Steady(v.Position, v.Now)
+	if row == nil || !r.Known || r.Level >= row.levels[option] {
+		o.askedSince = time.Time{}
+		return switchgear.Alarm{}
+	}
+	if o.askedSince.Before(q.meterSince) {
+		o.askedSince = v.Now
+	}
+	if v.Now.Sub(o.askedSince) <= q.meter.Hides+unshedAfter {
+		return switchgear.Alarm{}
+	}
+	asked := &switchgear.Task{Order: &switchgear.Order{Question: q.name, Winner: option}, To: row.levels[option]}
+	return switchgear.Alarm{Task: asked, Kind: missed, Why: "this gateway's meter asks for it to be shed, and it is not"}
 }

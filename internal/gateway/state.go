@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -29,6 +30,10 @@ type state struct {
 	Caller string `json:"caller,omitempty"`
 	// Boot names the run of the machine from whose start the permits count their time.
 	Boot string `json:"boot,omitempty"`
+	// Booted is the date of that start, by the clock as it last stood.
+	Booted time.Time `json:"booted,omitzero"`
+	// Sagging names the questions whose meters have shown a sag of late.
+	Sagging []string `json:"sagging,omitempty"`
 	// Stamp is that of the start whose process wrote this.
 	Stamp string `json:"stamp,omitempty"`
 	// Permits is the stamp under which its breakers' permits hold.
@@ -130,6 +135,11 @@ func (g *Gateway) snapshot(stopping bool) ([]byte, error) {
 	for authority, f := range g.feeders {
 		s.Counts[authority], s.Boards[authority] = f.ledger.Count, f.keptBoard
 	}
+	for _, name := range slices.Sorted(maps.Keys(g.questions)) {
+		if q := g.questions[name]; q.shedsLoad() && q.meter.Sagged() {
+			s.Sagging = append(s.Sagging, name)
+		}
+	}
 	for _, o := range g.outputs {
 		kept := stored{
 			Name: o.name, Cell: o.commands()[0].Cells[0], Wiring: o.wiring(), Inputs: g.inputs(o, o.operations, o.lockout),
@@ -171,6 +181,9 @@ func (g *Gateway) loadState() {
 	g.resumeBoards(s)
 	permitsHold := s.Boot != "" && s.Boot == g.state.Boot && permits != "" && s.Permits == permits
 	isLast := stamp != "" && s.Stamp == lastStamp && (s.Boot == g.state.Boot || carried)
+	if s.Boot == g.state.Boot {
+		g.state.Booted = s.Booted
+	}
 	if s.Caller == g.caller {
 		g.state.Agent = s.Agent
 	}
@@ -211,7 +224,9 @@ func (g *Gateway) loadState() {
 		o.since, o.PastUnread = g.started, g.needsPast()
 	}
 	for _, q := range g.questions {
-		g.resumeWatch(q)
+		if g.resumeWatch(q); slices.Contains(s.Sagging, q.name) {
+			q.meter.Inherit(g.started)
+		}
 	}
 }
 

@@ -118,8 +118,8 @@ func (g *Gateway) enterStep(s savedStep) {
 			given.Keeps = append(given.Keeps, o.name)
 		}
 	}
-	if refusal == nil && g.add(given) {
-		g.voidFarOrders(given)
+	if refusal == nil {
+		g.add(given)
 	}
 }
 

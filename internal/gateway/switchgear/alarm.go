@@ -56,7 +56,9 @@ func (o *Output) Watching(v View) bool {
 	return v.Standby || o.Permit != nil || slices.ContainsFunc(o.watched(), func(t *Task) bool { return !released(t, v) })
 }
 
-func released(t *Task, v View) bool { return !v.Meter.InEvent() && v.Own.Sub(t.Expires) > watchFor }
+func released(t *Task, v View) bool {
+	return !v.Meter.InEvent() && (v.Earliest.Sub(t.Expires) > watchFor || t.Void && v.Now.Sub(t.End) > watchFor)
+}
 
 func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	r, over := o.Steady(o.position(v), v.Now), v.Left(t.Order) == 0
@@ -140,7 +142,8 @@ func (o *Output) free(t *Task, v View) bool {
 	if t.takesBack() {
 		return o.CloseOnly && t.ByHand && overtakenBy(ShedsOthers)
 	}
-	eventOver := v.Left(t.Order) == 0 && !v.Meter.InEvent() && !t.ByHand
+	restored := slices.ContainsFunc(o.after(t), func(later *Task) bool { return later.EndsEvent && !later.Refused })
+	eventOver := v.Left(t.Order) == 0 && !v.Meter.InEvent() && !t.ByHand && (restored || t.EndsEvent || !v.AwaitsRestore)
 	return eventOver || (o.TripOnly && overtakenBy(RestoresOthers))
 }
 
@@ -177,7 +180,7 @@ func (o *Output) late(t *Task, v View, why string) (kind, _ string) {
 
 func (o *Output) closeTrouble(t *Task, v View) (kind, why string) {
 	over, unknown := v.Left(t.Order) == 0, o.Sense == Contact && !v.Position.Known
-	patient := !over && v.Now.Sub(t.Seen) <= o.Within
+	patient := !over && (v.Now.Sub(t.Seen) <= o.Within || !o.awaitsCalm(t, v) && v.Now.Sub(t.awaited) <= o.Within)
 	switch forbidden, lock := o.forbids(t, v), v.Lock(t); {
 	case t.Kind == Shed && o.Sense == Blind && len(o.sameEvent(t)) > 0, v.Standby && !over, t == o.command && patient:
 		return "", ""
@@ -195,7 +198,7 @@ func (o *Output) closeTrouble(t *Task, v View) (kind, why string) {
 		return HeldBack, "its lockout " + lock.Unread + " cannot be read"
 	case t.Trouble != "" && !t.waits:
 		return Missed, t.Trouble
-	case !over && o.awaitedExpiry(t, v), patient:
+	case !over && o.awaitsExpiry(t, v), patient:
 		return "", ""
 	case t.waits || !over:
 		return HeldBack, cmp.Or(t.Trouble, "a newer order may have been saved, and the authorities have not said")
@@ -208,19 +211,13 @@ func (o *Output) closing(t *Task, v View) bool {
 	return t.takesBack() && (o.command != nil && o.command != t || !o.closed.IsZero() && v.Now.Sub(o.closed) < o.Within)
 }
 
-// awaitedExpiry reports whether a restore waits for its shed to expire, or did until a moment ago.
-func (o *Output) awaitedExpiry(t *Task, v View) bool {
-	v.Now, v.Latest = v.Now.Add(-o.Within), v.Latest.Add(-o.Within)
-	return o.awaitsExpiry(t, v)
-}
-
 // needless reports whether a gateways' restore finds nothing here that an order has shed, or nothing that an earlier one has not dealt with.
 func (o *Output) needless(t *Task) bool {
 	if t.Kind != Restore || t.ByHand || t.Refused || t.Lowered || o.Permit != nil {
 		return false
 	}
 	for _, earlier := range slices.Backward(o.Tasks[:slices.Index(o.Tasks, t)]) {
-		if !earlier.elsewhere() && !earlier.Void && !earlier.Refused && (earlier.Stage != Due || !earlier.takesBack()) {
+		if earlier.asks() && (earlier.Stage == Sent || earlier.Stage == Done || !earlier.takesBack()) {
 			return earlier.To <= t.To
 		}
 	}
@@ -239,7 +236,7 @@ func (o *Output) movedOn(t *Task) bool {
 func (o *Output) Conflict(v View) Alarm {
 	var newest *Task
 	for _, t := range slices.Backward(o.Tasks) {
-		if t.Void || t.Refused || t.elsewhere() {
+		if t.Void || !t.asks() {
 			continue
 		}
 		if newest == nil {

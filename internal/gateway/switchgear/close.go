@@ -10,7 +10,7 @@ const (
 	noPermit    = "no shed of the mesh was seen to open it, or it may have been switched since. Only an order by hand for this one breaker closes it"
 	noContact   = "it has no status contact to show that a shed opened it. Only an order by hand for this one breaker closes it"
 	onHold      = "an operator has shed, so only an operator restores"
-	manualOnly  = "an earlier close was held back, so it takes a new order by hand"
+	manualOnly  = "an earlier close was held back, or the clock has been set back, so it takes a new order by hand"
 	otherShed   = "another shed keeps it open"
 	mayLower    = "it may lower what is in effect, and a proposal lowers nothing. An operator's order sets it"
 	newerShed   = "a newer order sheds more"
@@ -38,7 +38,7 @@ const (
 // mayClose decides every command that puts load back. It is asked again before each packet that can cause one.
 func (o *Output) mayClose(t *Task, v View) bool {
 	r := o.position(v)
-	ours := !v.Standby && !old(t, v) && o.live(t, v)
+	ours := !v.Standby && !old(t, v) && !t.Void && o.live(t, v)
 	// An operator sets a level that cannot be read.
 	needed := o.lowers(t, r) && (o.Sense != Contact || (r.Known && !o.shows(t, r)) || (!r.Known && o.Level && t.ByHand))
 	return ours && needed && v.Lock(t) == Lock{} && o.forbids(t, v) == "" && !o.awaitsExpiry(t, v)
@@ -109,13 +109,18 @@ func (o *Output) lacksRight(t *Task, v View) string {
 
 // outbid reports whether a newer order sheds more of the output than a task leaves.
 func (o *Output) outbid(t *Task) bool {
-	return slices.ContainsFunc(o.after(t), func(later *Task) bool { return later.Kind == Shed && !later.Void && !later.Refused && later.To > t.To })
+	return slices.ContainsFunc(o.after(t), func(later *Task) bool { return later.Kind == Shed && !later.Refused && later.To > t.To })
+}
+
+// awaitsCalm reports whether a close is waiting as any does after a sag.
+func (o *Output) awaitsCalm(t *Task, v View) bool {
+	return o.awaitsExpiry(t, v) || (!t.InPerson() && !t.Reserve && v.Grid(t) == Sagging)
 }
 
 // awaitsExpiry reports whether a task is gateways' restore, while a standby that has not heard of it might still trip.
 func (o *Output) awaitsExpiry(t *Task, v View) bool {
 	return t.Kind == Restore && !t.ByHand && slices.ContainsFunc(o.Tasks, func(shed *Task) bool {
-		return shed.Kind == Shed && !shed.Void && !shed.ByHand && v.Left(shed.Order) > 0
+		return shed.Kind == Shed && !shed.ByHand && v.Left(shed.Order) > 0
 	})
 }
 

@@ -15,6 +15,8 @@ type Meter struct {
 	calmed, began time.Time
 	// held is for how long in all the condition may have held since then.
 	held time.Duration
+	// waitsUntil is the end of the calm that must follow an earlier process's sag.
+	waitsUntil time.Time
 }
 
 // Look takes in a reading, by whether the condition holds for it. A missing reading says nothing, so the caller leaves that out.
@@ -39,18 +41,21 @@ func (m *Meter) CalmSince(moment time.Time) bool {
 }
 
 // InEvent reports whether the condition has held, and no reading since is late enough to end that event.
-func (m *Meter) InEvent() bool { return m.Unsettled || m.askedSince(time.Time{}) }
+func (m *Meter) InEvent() bool { return m.Unsettled || m.askedOfLate() }
 
-// SaggedSince is InEvent for a condition that has held after a moment, unless that was too brief for any proposal.
-func (m *Meter) SaggedSince(moment time.Time) bool { return m.askedSince(moment) && m.held >= m.Hides }
-
-func (m *Meter) askedSince(moment time.Time) bool {
-	return m.asked.After(moment) && m.read.Sub(m.asked) < m.ClearFor
+// Sagged is InEvent, unless the condition was too brief for any proposal.
+func (m *Meter) Sagged() bool {
+	return m.askedOfLate() && m.held >= m.Hides || m.read.Before(m.waitsUntil)
 }
+
+func (m *Meter) askedOfLate() bool { return !m.asked.IsZero() && m.read.Sub(m.asked) < m.ClearFor }
+
+// Inherit takes up a sag that an earlier process had seen of late, and which may have lasted until this one's start.
+func (m *Meter) Inherit(start time.Time) { m.waitsUntil = start.Add(m.ClearFor) }
 
 // Outlasted reports whether the condition has held so near an order's end that closes may have waited until then.
 func (m *Meter) Outlasted(o *Order) bool {
-	return m.asked.After(o.Seen) && o.End.Sub(m.asked).Abs() < m.ClearFor+usualAge
+	return o.End.Sub(m.asked).Abs() < m.ClearFor+usualAge
 }
 
 // NewEventSince reports whether the readings have shown a whole calm after a moment, and then another event.

@@ -20,8 +20,9 @@ type Hand string
 const (
 	// UnknownHand means that it may have been the mesh, or anybody else.
 	UnknownHand Hand = ""
-	// BySag is gateways' order, which trips a feeder or closes a reserve. ByOperator is the same order given by hand.
-	BySag      Hand = "sag"
+	// BySag is gateways' order, which trips a feeder or closes a reserve.
+	BySag Hand = "sag"
+	// ByOperator is the same order given by hand.
 	ByOperator Hand = "operator"
 	// ByRestore is an order that puts back what those have moved.
 	ByRestore Hand = "restore"
@@ -74,8 +75,11 @@ func (o *Output) noteMover(t *Task, by Hand, level float64, v View) {
 
 // followMover takes a look at the contact. A breaker that has none goes by its commands.
 func (o *Output) followMover(v View) {
-	r := o.Steady(v.Position, v.Now)
-	switch m := o.Mover; {
+	r, m := o.Steady(v.Position, v.Now), o.Mover
+	if m != nil && m.At.After(v.Latest) { // A clock was ahead.
+		m.At = v.Latest
+	}
+	switch {
 	case o.Level, o.Sense != Contact, !r.Known:
 	case m == nil || m.Level != r.Level:
 		t, otherwise := o.causeOf(r.Level, v)

@@ -55,8 +55,9 @@ type Order struct {
 	Expires time.Time `json:"expires"`
 	// Over is set once its time has run out, whatever a wall clock may say later.
 	Over bool `json:"over,omitempty"`
-	// Void is set if it was saved under clocks that ran ahead, and true orders have followed.
-	Void bool `json:"void,omitempty"`
+	// Void is set if it was saved under clocks that ran ahead, and true orders have followed. Before is the date of the first.
+	Void   bool      `json:"void,omitempty"`
+	Before time.Time `json:"before,omitzero"`
 
 	// Ageless is set while nobody can tell its age, since all clocks may have stood still. It is then not in force.
 	Ageless bool `json:"-"`
@@ -67,7 +68,14 @@ type Order struct {
 
 // Compare sorts orders from the oldest. Each is opened within its slot, so dates order them across authorities.
 func (o *Order) Compare(other *Order) int {
-	return cmp.Or(o.Opened.Compare(other.Opened), cmp.Compare(o.Authority, other.Authority), cmp.Compare(o.Slot, other.Slot))
+	return cmp.Or(o.rank().Compare(other.rank()), o.Opened.Compare(other.Opened), cmp.Compare(o.Authority, other.Authority), cmp.Compare(o.Slot, other.Slot))
+}
+
+func (o *Order) rank() time.Time {
+	if o.Void && !o.Dispatched() {
+		return o.Before.Add(-1)
+	}
+	return o.Opened
 }
 
 // OnlyAdds reports whether an order may ask for more than earlier ones, and never for less.
@@ -76,7 +84,7 @@ func (o *Order) OnlyAdds() bool { return o.Bound || !o.ByHand }
 // Follows reports whether an order answers the same event as an earlier one. Each order by hand is an event of its own.
 func (o *Order) Follows(earlier *Order) bool {
 	switch {
-	case o.ByHand:
+	case o.ByHand, earlier.Void && !o.Void:
 		return false
 	case o.Calm.IsZero():
 		return !o.Opened.After(earlier.Expires)
@@ -91,6 +99,8 @@ type Clocks struct {
 	Up  time.Duration
 	// Own is this machine's date, and Latest the later of that and its host's. A host that lies can only end an order.
 	Own, Latest time.Time
+	// Earliest is the earlier of the two, less what the voters find the host to be ahead. No alarm ends sooner than by that.
+	Earliest time.Time
 }
 
 // Left returns how much longer an order lasts.
@@ -175,6 +185,8 @@ type Task struct {
 
 	// firstSent and sent are when its first and last commands left, and failed when an attempt last ended with nothing carried out.
 	firstSent, sent, failed time.Time
+	// awaited is when it last had to wait for the end of a sag, or of its shed.
+	awaited time.Time
 	// before is the stage from before the attempt that is under way.
 	before Stage
 	// waits is set while it cannot go for want of news.
@@ -190,7 +202,7 @@ func (t *Task) elsewhere() bool    { return t.Kind == ShedsOthers || t.Kind == R
 func (t *Task) closesByHand() bool { return t.Kind == Close && t.ByHand }
 
 // asks reports whether a task asks anything of its output.
-func (t *Task) asks() bool { return !t.Void && !t.Refused && !t.elsewhere() }
+func (t *Task) asks() bool { return !t.Refused && !t.elsewhere() }
 
 // InPerson reports whether an operator has chosen the moment of an order. A step's is chosen by a program.
 func (t *Task) InPerson() bool { return t.ByHand && !t.Step }
@@ -207,7 +219,7 @@ func (t *Task) takesBack() bool {
 // overtakes reports whether an earlier task may send nothing more, now that this one has come.
 func (t *Task) overtakes(earlier *Task) bool {
 	switch {
-	case t.Refused || t.Void:
+	case t.Refused:
 		return false
 	case t.Step != earlier.Step:
 		return t.closesByHand() || (t.Kind == Shed && earlier.takesBack())
@@ -217,6 +229,8 @@ func (t *Task) overtakes(earlier *Task) bool {
 		return t.ByHand || !earlier.ByHand
 	case t.Directive: // Another may yet stop it, and a sag's trip must then go on.
 		return earlier.Directive
+	case !t.elsewhere() && t.To == earlier.To && !earlier.ByHand: // An order for as much may expire sooner.
+		return false
 	}
 	return !t.OnlyAdds()
 }
@@ -224,14 +238,15 @@ func (t *Task) overtakes(earlier *Task) bool {
 // replaces reports whether an earlier task need not be watched any more. A restore of other equipment ends no alarm.
 func (t *Task) replaces(earlier *Task) bool {
 	switch {
-	case t.Void, t.Refused && !earlier.Refused, t.Kind == RestoresOthers:
+	case t.Refused && !earlier.Refused, t.Kind == RestoresOthers:
 		return false
 	case t.Step != earlier.Step && (!t.takesBack() || !earlier.takesBack()):
 		return t.overtakes(earlier)
 	case t.Kind == ShedsOthers:
 		return !earlier.takesBack() && !t.OnlyAdds() && (t.Amount || earlier.Stage != Due)
 	case t.takesBack() && earlier.takesBack():
-		return t.To <= earlier.To && (t.ByHand || (t.Stage != Due && !earlier.Lowered))
+		repeats := t.Kind == Close && earlier.Kind == Close && earlier.Over && !earlier.ByHand
+		return t.To <= earlier.To && (t.ByHand || ((t.Stage != Due || repeats) && !earlier.Lowered))
 	}
 	holds := earlier.ByHand && !t.ByHand && earlier.Stage == Done && !earlier.takesBack()
 	return earlier.Refused || t.overtakes(earlier) || (!t.takesBack() && t.To >= earlier.To && !holds)

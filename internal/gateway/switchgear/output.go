@@ -88,6 +88,8 @@ type View struct {
 	Nameless bool
 	// Meter is that of the question which sheds the output. It has seen nothing if the gateway only obeys.
 	Meter Meter
+	// AwaitsRestore is set if the gateway has no such meter, so that only a restore shows it the end of a sag.
+	AwaitsRestore bool
 	// Recovered is set once the gateway's own reading has asked for a restore of the output for so long that one should have been ordered.
 	Recovered bool
 	// Grid says whether the gateway's own meters let a task put load back.
@@ -145,13 +147,13 @@ func (o *Output) Take(t *Task) {
 func (o *Output) after(t *Task) []*Task { return o.Tasks[slices.Index(o.Tasks, t)+1:] }
 
 func (o *Output) overtaken(t *Task) bool {
-	return t.Void || slices.ContainsFunc(o.after(t), func(later *Task) bool { return later.overtakes(t) })
+	return slices.ContainsFunc(o.after(t), func(later *Task) bool { return later.overtakes(t) })
 }
 
 // watched returns the tasks that say where the output should be, newest first.
 func (o *Output) watched() (tasks []*Task) {
 	for i, t := range slices.Backward(o.Tasks) {
-		if !t.Void && !t.elsewhere() && !slices.ContainsFunc(o.Tasks[i+1:], func(later *Task) bool { return later.replaces(t) }) {
+		if !t.elsewhere() && !slices.ContainsFunc(o.Tasks[i+1:], func(later *Task) bool { return later.replaces(t) }) {
 			tasks = append(tasks, t)
 		}
 	}
@@ -161,12 +163,32 @@ func (o *Output) watched() (tasks []*Task) {
 // Needs reports whether an order still bears on the output. The caller may forget any other.
 func (o *Output) Needs(order *Order) bool {
 	is := func(t *Task) bool { return t != nil && t.Order == order }
-	return is(o.Hold()) || is(o.lockedOut()) || is(o.newest(func(t *Task) bool { return t.Step })) || is(o.command) || slices.ContainsFunc(o.watched(), is)
+	return is(o.Hold()) || is(o.lockedOut()) || is(o.newest((*Task).triedReserve)) || is(o.newest(func(t *Task) bool { return t.Step })) || is(o.command) || slices.ContainsFunc(o.watched(), is)
 }
 
 // Forget drops the task of an order.
 func (o *Output) Forget(order *Order) {
 	o.Tasks = slices.DeleteFunc(o.Tasks, func(t *Task) bool { return t.Order == order })
+}
+
+// Rerank follows a change of the orders' sequence.
+func (o *Output) Rerank() {
+	slices.SortFunc(o.Tasks, func(a, b *Task) int { return a.Compare(b.Order) })
+}
+
+// ForgetVoidDispatches drops the tasks of void steps and directives. A dispatcher's host gives anew what should stand of those.
+func (o *Output) ForgetVoidDispatches() {
+	o.Tasks = slices.DeleteFunc(o.Tasks, func(t *Task) bool {
+		t.Over = t.Over || t.Void && t.Dispatched()
+		return t.Void && t.Dispatched()
+	})
+}
+
+// RaisedBy reports whether an order asks for the output to be shed.
+func (o *Output) RaisedBy(order *Order) bool {
+	return slices.ContainsFunc(o.Tasks, func(t *Task) bool {
+		return t.Order == order && t.asks() && !t.takesBack() && !t.EndsEvent && t.To > o.Rest
+	})
 }
 
 // Withdraw drops the task of an order, and reports true, unless it may have moved the output.
@@ -222,7 +244,7 @@ func (o *Output) unrecorded(t *Task, v View) bool {
 func (o *Output) sameEvent(t *Task) (alike []*Task) {
 	var event []*Task
 	for _, next := range o.Tasks {
-		if next.Void || next.Refused || next.elsewhere() {
+		if !next.asks() {
 			continue
 		}
 		if n := len(event); n > 0 && (next.takesBack() != event[n-1].takesBack() || !next.Follows(event[n-1].Order)) {
@@ -254,7 +276,7 @@ func (o *Output) Observe(v View) {
 	o.noteGiven(v)
 	o.followTrips(v)
 	for _, t := range o.Tasks {
-		if t.elsewhere() || t.Void || t.Stage == Done || t == o.command {
+		if t.elsewhere() || t.Stage == Done || t == o.command {
 			continue
 		}
 		o.inherit(t, v)
@@ -264,7 +286,9 @@ func (o *Output) Observe(v View) {
 			t.Stage, t.Trouble, t.prompt = Done, "", v.Now.Sub(v.OpenedAt(t.Order)) < o.Within
 			o.takeByName(t, v)
 		} else if t.Stage == Due && !o.overtaken(t) {
-			o.bar(t, v)
+			if o.bar(t, v); t.takesBack() && v.Left(t.Order) > 0 && o.awaitsCalm(t, v) {
+				t.awaited = v.Now
+			}
 		}
 	}
 	for _, t := range o.Tasks {

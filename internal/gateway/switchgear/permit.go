@@ -217,6 +217,15 @@ func (o *Output) NoteForeignClose(order *Order, stoodBy bool) {
 	}
 }
 
+// HoldBack leaves the permit, and any that a trip is about to earn, to an order that a person gives after a date.
+func (o *Output) HoldBack(until time.Time) {
+	for _, p := range []*Permit{o.Permit, o.armed} {
+		if p != nil && until.After(p.HeldBack) {
+			p.Manual, p.HeldBack, o.Forfeited = true, until, true
+		}
+	}
+}
+
 // spend uses the permit for a close. A level keeps it for what is still shed.
 func (o *Output) spend(t *Task, v View) {
 	if o.armed = nil; o.Permit != nil && o.Level && t.To > o.Rest {

@@ -19,6 +19,9 @@ func (o *Output) reserveIsSpent(t *Task, v View) string {
 	if o.lockedOut() != nil {
 		return manualOnly
 	}
+	if o.last.lowers && o.last.task.Compare(t.Order) > 0 { // The clocks have been set back since that close.
+		return onceInASag
+	}
 	for _, earlier := range slices.Backward(o.Tasks[:slices.Index(o.Tasks, t)]) {
 		untried := earlier.Stage == Due && !old(earlier, v)
 		switch {
@@ -45,3 +48,5 @@ func (o *Output) lockedOut() *Task {
 	}
 	return nil
 }
+
+func (t *Task) triedReserve() bool { return t.Kind == Close && t.Reserve && t.Stage != Due }

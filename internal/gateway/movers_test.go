@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func (b *bench) wantMover(want switchgear.Hand) {
+	b.t.Helper()
+	var got switchgear.Hand
+	if b.g.locked(func() { got = b.g.outputs[0].Mover.By }); got != want {
+		b.t.Fatalf("it was moved by %q, want %q", got, want)
+	}
+}
+
+// closeReserve has a sag close the reserve, and then ends that sag.
+func (b *bench) closeReserve() {
+	b.t.Helper()
+	b.set("position", 1)
+	b.set("frequency", 49.3)
+	b.automatic("shed", "30")
+	b.want(5*second, "shut=1", "")
+	b.set("frequency", 50)
+	time.Sleep(validFor)
+}
+
+func TestRestoreOpensOnlyAReserveThatAShedHasClosed(t *testing.T) {
+	tooltest.Slow(t)
+	countedReserve := strings.Replace(reserve, `operations = "none"`, "operations = 'count'", 1)
+	for name, c := range map[string]struct {
+		tables           string
+		meanwhile        func(*bench)
+		commands, alarms string
+	}{
+		"nothing":                    {reserve, func(*bench) {}, "trip=1", ""},
+		"a brief restart":            {reserve, func(b *bench) { b.restart(2 * second) }, "trip=1", ""},
+		"a dead line, and a counter": {countedReserve, func(b *bench) { b.darken("all", time.Minute) }, "trip=1", ""},
+		"a dead line":                {reserve, func(b *bench) { b.darken("all", time.Minute) }, "", heldBack},
+		"a lost state":               {reserve, (*bench).replace, "", heldBack},
+		"a close by name":            {reserve, func(b *bench) { b.closeByHand("feeder") }, "", ""},
+		"SCADA": {reserve, func(b *bench) {
+			b.set("position", 1)
+			b.set("position", 0)
+		}, "", ""},
+		"two moves between polls": {countedReserve, func(b *bench) { b.with(func() { b.values["count"] += 2 }) }, "", heldBack},
+	} {
+		for _, proposer := range []string{"", "dispatcher"} {
+			t.Run(name+"/"+proposer, func(t *testing.T) {
+				onBench(t, c.tables, func(b *bench) {
+					b.closeReserve()
+					c.meanwhile(b)
+					time.Sleep(3 * second)
+					b.give(b.outcome(proposer, "restore", "restore"))
+					b.want(5*second, c.commands, c.alarms)
+				})
+			})
+		}
+	}
+}
+
+func TestTieThatAPersonHasClosedOutlastsASagAndItsRestore(t *testing.T) {
+	onBench(t, reserve, func(b *bench) {
+		b.set("position", 1)
+		b.closeByHand("feeder")
+		b.want(5*second, "shut=1", "")
+		b.automatic("shed", "30")
+		b.want(validFor+second, "", "")
+		b.automatic("restore", "restore")
+		b.want(5*second, "", "")
+		b.wantMover(switchgear.ByName)
+	})
+}
+
+func TestResumeOpensNoReserve(t *testing.T) {
+	onTable(t, strings.Replace(reserve, breakerTable, tabled, 1), func(b *bench) {
+		b.closeReserve()
+		b.standDown()
+		time.Sleep(second)
+		b.resume()
+		b.automatic("restore", "restore")
+		b.want(5*second, "", heldBack)
+		b.order("restore", "restore")
+		b.want(5*second, "trip=1", "")
+		b.wantMover(switchgear.ByRestore)
+		if b.g.countAlarms()["holds"] > 0 {
+			t.Error("a reserve at rest counts as held")
+		}
+	})
+}
+
+func TestCloseByNameThatNeverLeftFreesNothing(t *testing.T) {
+	for name, hold := range map[string]func(*bench){"a step": (*bench).turnOff, "an operator": func(b *bench) {
+		b.order("shed", "30")
+		b.want(time.Minute, "trip=1", "")
+	}} {
+		t.Run(name, func(t *testing.T) {
+			onTable(t, dualUse, func(b *bench) {
+				hold(b)
+				b.set("frequency", 49.3)
+				b.closeByHand("feeder")
+				time.Sleep(validFor + second)
+				b.automatic("shed", "30")
+				b.set("frequency", 50)
+				time.Sleep(validFor + second)
+				b.automatic("restore", "restore")
+				if time.Sleep(5 * second); len(b.sent()) > 0 {
+					t.Errorf("it has sent %q", b.sent())
+				}
+			})
+		})
+	}
+}
+
+func TestOrderTripsNoBreakerThatAPersonHasClosedSinceItBegan(t *testing.T) {
+	for name, closeIt := range map[string]func(*bench){
+		"watched": func(b *bench) { b.set("position", 0) },
+		"while the gateway is down": func(b *bench) {
+			b.stop()
+			b.set("position", 0)
+			b.restart(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onTable(t, tabled, func(b *bench) {
+				first := b.stepOf(1, []int{ours}, nil)
+				b.give(first)
+				b.want(15*second, "trip=1", "")
+				b.wantMover(switchgear.ByStep)
+				closeIt(b)
+				time.Sleep(5 * second)
+				b.wantMover(switchgear.ByOther)
+				b.give(b.stepAfter(first, []int{ours}, nil))
+				b.want(5*second, "", heldBack)
+				b.give(b.stepOf(2, []int{ours}, nil))
+				b.want(5*second, "trip=1", "")
+			})
+		})
+	}
+}
+
+func TestSecondCountJustAfterATripEndsThePermit(t *testing.T) {
+	onBench(t, counted, func(b *bench) {
+		b.automatic("shed", "30")
+		time.Sleep(second)
+		b.with(func() { b.values["count"]++ })
+		b.want(validFor, "trip=1", "")
+		b.automatic("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestCloseOntoAFaultIsNotCalledNoMove(t *testing.T) {
+	onBench(t, counted, func(b *bench) {
+		b.set("position", 1)
+		b.with(func() { b.stuck, b.witness = true, func(*site, string, field.Command) { b.values["count"] += 2 } })
+		b.closeByHand("feeder")
+		if b.want(5*second, "shut=1", missed); !strings.Contains(b.logged(), "and is open again") {
+			t.Error(b.logged())
+		}
+	})
+}
+
+func TestBreakerWhoseRowHasOtherPointsHasNoPositionAndIsOnlyShed(t *testing.T) {
+	rewire := func(b *bench, key string) {
+		b.sign(func(f *manifest.Feeder) {
+			f.Points[slices.IndexFunc(f.Points, func(p manifest.Point) bool { return p.Key == key })].Value = "a"
+		})
+	}
+	onTable(t, dualUse, func(b *bench) {
+		b.shed("trip=1")
+		rewire(b, "lockout")
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+	onTable(t, dualUse, func(b *bench) {
+		rewire(b, "position")
+		b.give(b.directiveOf(step.Directive{Do: step.Close, Feeders: []int{ours}}))
+		b.want(5*second, "", heldBack)
+		b.automatic("shed", "30")
+		b.want(5*second, "trip=1", missed)
+	})
+}
