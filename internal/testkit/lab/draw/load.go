@@ -63,7 +63,7 @@ func (d *drawing) links(m *mesh, v voting, path string) (slowest int, err error)
 		return 0, errUnfair
 	}
 	usual, delay, oddShare := d.IntN(len(rates)), oneOf(d, 1, 2, 2, 5, 10), oneOf(d, 0, 0.05, 0.2)
-	d.line("\n[mesh]\ntopology = %q\nlink_delay = \"%dms\"\nlink_jitter = %q\nlink_rate = \"%dMbit\"",
+	d.line("\n[mesh]\ntopology = %q\nlink_delay = \"%dms\"\nlink_jitter = %q\nlink_rate = \"%dMbit\"\nmanifest = 2",
 		TopologyFile, delay, oneOf(d, 0, d.millis(1, delay)), rates[usual])
 	table := []byte("from,to,delay,rate\n")
 	for _, link := range m.links {

@@ -102,10 +102,15 @@ func New(c Config) (f *Fleet, err error) {
 		f.Members[host], f.local = m, append(f.local, m)
 	}
 	manifestPath := filepath.Join(f.root, "manifest")
-	if err := os.WriteFile(manifestPath, c.Network.Chain.Latest().File(), 0o640); err != nil {
+	if err := os.WriteFile(manifestPath, c.Network.Chain.Files()[0], 0o640); err != nil {
 		return f, err
 	}
-	return f, f.Each(func(m *Member) error { return c.Network.WriteHost(m.folder, manifest.HostID(m.Host), manifestPath) })
+	return f, f.Each(func(m *Member) error {
+		if err := c.Network.WriteHost(m.folder, manifest.HostID(m.Host), manifestPath); err != nil {
+			return err
+		}
+		return m.folder.SaveChain(c.Network.Chain)
+	})
 }
 
 // TracePath is empty unless the hosts trace.

@@ -105,7 +105,9 @@ func newPlay(planned *plan.Plan, progress, log io.Writer) *play {
 	p.mesh = sim.New(sim.Options{
 		Body: run.Body(planned, slices.Repeat([]string{"sim:0"}, len(planned.Hosts))), Seed: uint64(s.Seed), Log: p.handler(log), Stopped: true,
 	})
+	p.failure = run.Reissue(p.mesh.Network, s.Mesh.Manifest)
 	for host := range planned.Hosts {
+		p.mesh.Hosts[host].Chain = p.mesh.Chain
 		p.members = append(p.members, &member{play: p, host: host, counts: map[string]int64{}, slowdown: s.Hosts.CPUSlowdown, main: &machine{Host: p.mesh.Hosts[host]}})
 	}
 	for id, agent := range planned.Agents {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -44,6 +45,19 @@ func TestFaultsReachTheSimulatedHostsAndReplayAlike(t *testing.T) {
 	}
 	if again := playText(t, events); len(r.Violations) > 0 || !reflect.DeepEqual(r.Figures, again.Figures) {
 		t.Errorf("violations %v\nfirst %v\nagain %v", r.Violations, r.Figures, again.Figures)
+	}
+}
+
+func TestScenarioStartsUnderALaterManifestAndGoesOnFromIt(t *testing.T) {
+	tooltest.Slow(t)
+	s := tooltest.Must(scenario.Load("../../../../scenarios/amounts.toml", []string{"mesh.manifest=3"}))
+	for _, h := range newPlay(plan.New(s), io.Discard, nil).mesh.Hosts {
+		if m := h.Chain.Latest(); m.Number != 3 || m.Authorities[0].Term != 1 {
+			t.Fatalf("%s starts under manifest %d, with term %d", h.Name, m.Number, m.Authorities[0].Term)
+		}
+	}
+	if r := playText(t, `event = [{at = "2s", do = "rotate", hosts = ["26"]}]`, "mesh.manifest=3"); len(r.Violations) > 0 || r.Figures["rounds.verified"] < 10 {
+		t.Errorf("%v rounds were saved, with the violations %v", r.Figures["rounds.verified"], r.Violations)
 	}
 }
 

@@ -105,9 +105,28 @@ func expectedLoad(p *plan.Plan) []int64 {
 	return load
 }
 
-// buildNetwork makes the keys and the first manifest.
+// buildNetwork makes the keys and the manifests that hosts start with.
 func buildNetwork(p *plan.Plan, addresses []string, seed keys.Seed) (*setup.Network, error) {
-	return setup.Build(keys.Standard, seed, Body(p, addresses))
+	network, err := setup.Build(keys.Standard, seed, Body(p, addresses))
+	if err != nil {
+		return nil, err
+	}
+	return network, Reissue(network, p.Scenario.Mesh.Manifest)
+}
+
+// Reissue extends a network's chain to a number, with manifests that change nothing. Its terms are then older than its manifest, as in any mesh that has been in use.
+func Reissue(n *setup.Network, number int) error {
+	for last := n.Chain.Latest(); last.Number < uint64(number); last = n.Chain.Latest() {
+		draft := last.Next(last.Issued, "Signed before the scenario")
+		draft.SetTerms(last)
+		draft.Sign(last.Suite.NewSigner(n.Operator.Signing))
+		longer, err := n.Chain.Extend(draft.Encode())
+		if err != nil {
+			return fmt.Errorf("sign manifest %d: %w", draft.Number, err)
+		}
+		n.Chain = longer
+	}
+	return nil
 }
 
 // Body returns a plan's network. Hosts, agents and authorities keep the plan's numbers.

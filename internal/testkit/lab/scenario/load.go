@@ -103,6 +103,7 @@ func readMesh(t *table) Mesh {
 		LinkRate:   get(t, "link_rate", 100_000_000, rate),
 		LinkLoss:   get(t, "link_loss", 0, loss),
 		LossyUpTo:  get(t, "lossy_up_to", math.MaxInt64, rate),
+		Manifest:   get(t, "manifest", 1, whole(1, 100)),
 	}
 }
 

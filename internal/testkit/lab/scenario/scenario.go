@@ -49,6 +49,8 @@ type Mesh struct {
 	// LinkLoss is the share of packets lost each way, on links no faster than LossyUpTo.
 	LinkLoss  float64
 	LossyUpTo int64
+	// Manifest is the number of the one that hosts start with. All terms are the first's.
+	Manifest int
 }
 
 // Hosts describes the hardware of every host.
