@@ -59,13 +59,3 @@ func ShortestPeriod(m *manifest.Manifest) time.Duration {
 
 // SlotRate returns an authority's slots a second. However rare its rounds, it counts as if it had one in usualPeriod.
 func SlotRate(a *manifest.Authority) float64 { return 1 / min(a.Period, usualPeriod).Seconds() }
-
-// SlotsPerSecond adds up the slots of some authorities.
-func SlotsPerSecond(m *manifest.Manifest, counts func(*manifest.Authority) bool) (slots float64) {
-	for i := range m.Authorities {
-		if a := &m.Authorities[i]; !a.Retired && counts(a) {
-			slots += SlotRate(a)
-		}
-	}
-	return slots
-}

@@ -143,7 +143,7 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 	if s.perFlood == 0 {
 		floods, kiB := float64(allowedPerSecond), float64(allowedPerSecond)
 		if m := r.env.Manifest(); class == core.ClassRound {
-			own := core.SlotsPerSecond(m, func(a *manifest.Authority) bool { return slices.Contains(a.Openers, origin) })
+			own := r.SlotsOf(origin)
 			share := min(max(roundFloodsInAll/len(m.Hosts), leastRoundFloods), allowedRoundPerSecond)
 			floods, kiB = float64(share)+own*allowedFloodsPerSlot, allowedRoundPerSecond+own*allowedKiBPerSlot
 			s.opens = own > 0

@@ -1,11 +1,12 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
@@ -46,10 +47,10 @@ const closingBytes = 64 << 10
 // fence is what one origin may flood at this host: for rounds, in answer to searches, and for all else. The last two are free at home.
 type fence struct {
 	// manifest is the number of the one by which the rations were worked out.
-	manifest uint64
-	// slots is the most that it has opened for in a second. An outgoing opener goes on until its term is handed over, which a far host never learns.
-	slots                 float64
+	manifest              uint64
 	rounds, answers, rest gate
+	// detour is for an opener's calls that come down their tree, outside their region. It is nil for any other origin.
+	detour *gate
 	// urgentPrice is the time that a KiB of its urgent packets costs.
 	urgentPrice time.Duration
 }
@@ -95,17 +96,28 @@ func (r *Relay) fenceOf(origin core.HostID) *fence {
 }
 
 // gateFor returns the one that an origin's flood must pass, or nil. Others cause its answers, so those must not shut its own gates.
-func (r *Relay) gateFor(origin core.HostID, port core.Port, class core.Class) *gate {
+func (r *Relay) gateFor(origin core.HostID, port core.Port, class core.Class, course *block.Course) *gate {
 	switch f := r.fenceOf(origin); {
 	case f == nil:
 		return nil
 	case port == core.PortAnswer:
 		return &f.answers
+	case class == core.ClassRound && f.detour != nil && r.isOnDetour(origin, course):
+		return f.detour
 	case class == core.ClassRound:
 		return &f.rounds
 	default:
 		return &f.rest
 	}
+}
+
+// isOnDetour reports whether a flood's tree holds this host, and is no larger than its origin's home with one way round.
+// What such floods cost does not grow with the mesh, and a cut region needs them in every round.
+func (r *Relay) isOnDetour(origin core.HostID, course *block.Course) bool {
+	if len(course.Tree) == 0 || wire.Bits(course.Tree).Count() > scope.Of(r.env.Manifest()).Home(origin).Hosts().Count()+block.MaxRoute {
+		return false
+	}
+	return origin == r.env.Self || len(r.placeIn(r.source(origin, core.ClassRound), origin, course).Up) > 0
 }
 
 // urgentPriceFor returns the time that a KiB of a routed packet costs its origin, if it is urgent.
@@ -120,7 +132,7 @@ func (r *Relay) urgentPriceFor(p *block.Packet) time.Duration {
 
 func (r *Relay) fit(f *fence, origin core.HostID) {
 	m, rings := r.env.Manifest(), scope.Of(r.env.Manifest())
-	f.manifest, f.slots = m.Number, max(f.slots, slotsOf(m, origin), r.formerSlots(origin))
+	f.manifest = m.Number
 	rounds, rest, urgent := abroad, abroad, float64(urgentAbroad)
 	if rings.AtHome(origin, r.env.Self) {
 		rounds, rest, urgent = atHome, ration{}, urgentBytesPerSecond
@@ -135,31 +147,12 @@ func (r *Relay) fit(f *fence, origin core.HostID) {
 			here += core.SlotRate(a)
 		}
 	}
-	rounds = rounds.with(openingHere, here).with(openingElsewhere, f.slots-here)
+	elsewhere := r.SlotsOf(origin) - here
+	if elsewhere > 0 {
+		f.detour = cmp.Or(f.detour, &gate{})
+		f.detour.ration = ration{}.with(openingHere, elsewhere)
+	}
+	rounds = rounds.with(openingHere, here).with(openingElsewhere, elsewhere)
 	f.rounds.ration, f.answers.ration, f.rest.ration = rounds, rest, rest
 	f.urgentPrice = time.Duration(float64(1024*time.Second) / urgent)
-}
-
-func slotsOf(m *manifest.Manifest, opener core.HostID) float64 {
-	return core.SlotsPerSecond(m, func(a *manifest.Authority) bool { return slices.Contains(a.Openers, opener) })
-}
-
-// formerSlots is slotsOf in the manifest before the newest. That is read once, and only if the newest begins a term.
-func (r *Relay) formerSlots(opener core.HostID) float64 {
-	m, f := r.env.Manifest(), &r.floods
-	if f.formerOf == m.Number {
-		return f.former[opener]
-	}
-	f.formerOf, f.former = m.Number, map[core.HostID]float64{}
-	if m.Number == 1 || !slices.ContainsFunc(m.Authorities, func(a manifest.Authority) bool { return a.Term == m.Number }) {
-		return 0
-	}
-	if last, err := r.env.Chain.At(m.Number - 1); err == nil {
-		for _, a := range last.Authorities {
-			for _, host := range a.Openers {
-				f.former[host] = slotsOf(last, host)
-			}
-		}
-	}
-	return f.former[opener]
 }

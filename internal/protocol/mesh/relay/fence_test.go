@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -23,12 +24,15 @@ type fenced struct {
 
 const opener, voter, far, loop = 0, 1, 12, 24
 
+// fencedHosts are more than a home and the longest route.
+const fencedHosts = 300
+
 func newFenced() *fenced {
 	edges := ""
 	for host := range loop {
 		edges += fmt.Sprintf(" h%d-h%d", host, (host+1)%loop)
 	}
-	for host := loop; host < 256; host++ {
+	for host := loop; host < fencedHosts; host++ {
 		edges += fmt.Sprintf(" h%d-h%d", map[bool]int{true: far, false: host - 1}[host == loop], host)
 	}
 	body := sim.Layout(edges)
@@ -82,6 +86,41 @@ func TestFloodsOfAnHonestHostInTroubleAllCrossTheFence(t *testing.T) {
 		f := newFenced()
 		if f.flood(c.from, core.ClassRound, c.count, c.bytes, c.gap); f.got[far] != c.count*c.bytes {
 			t.Errorf("%s: %d of %d came", name, f.got[far]/c.bytes, c.count)
+		}
+	}
+}
+
+// tree returns the code of a tree that goes the long way round the loop, and on through the hosts up to last.
+func (f *fenced) tree(last int) []byte {
+	m := f.Chain.Latest()
+	paths := m.Mesh().Without(func(v int) bool { return v == voter }).BFS(opener)
+	var hosts wire.Bits
+	for host := 2; host <= last; host++ {
+		hosts.Add(host)
+	}
+	return block.EncodeTree(m, opener, paths, hosts)
+}
+
+func TestOnlyTheHostsOfADetourCarryAnOpenersFullShareAbroad(t *testing.T) {
+	tooltest.Slow(t)
+	const count, bytes = 80, 9 << 10
+	for name, c := range map[string]struct {
+		from    core.HostID
+		last    int
+		crosses bool
+	}{
+		"a way round":            {opener, loop - 1, true},
+		"a tree of all the mesh": {opener, fencedHosts - 1, false},
+		"a voter's tree":         {loop - 1, loop - 1, false},
+	} {
+		f := newFenced()
+		course := block.Course{Tree: f.tree(c.last)}
+		for range count {
+			f.Hosts[c.from].Do(func(n *node.Node) { n.Env.Net.Cast(course, core.PortClaim, core.ClassRound, make([]byte, bytes)) })
+			f.Run(time.Second / 2)
+		}
+		if came := f.got[far] / bytes; c.crosses && came < count || !c.crosses && came > count/2 {
+			t.Errorf("%s: %d of %d came", name, came, count)
 		}
 	}
 }

@@ -30,9 +30,7 @@ type floods struct {
 	// undelivered has a round's floods that must leave before this host's own core takes its time over them.
 	undelivered []core.Packet
 	delivering  bool
-	// former has the slots a second of each opener in the manifest before formerOf.
-	former   map[core.HostID]float64
-	formerOf uint64
+	openers     openers
 }
 
 type origin struct {
@@ -91,7 +89,7 @@ func (r *Relay) Flood(hosts wire.Bits, port core.Port, class core.Class, payload
 // Cast implements core.Net.
 func (r *Relay) Cast(course block.Course, port core.Port, class core.Class, payload []byte) bool {
 	self, now := r.env.Self, r.env.Now()
-	s, allowed, gate := r.source(self, class), r.allowanceFor(self, port, class), r.gateFor(self, port, class)
+	s, allowed, gate := r.source(self, class), r.allowanceFor(self, port, class), r.gateFor(self, port, class, &course)
 	if len(payload) > core.MaxPayload || !course.Scope.Within(manifest.MaxHosts) || allowed.overRate(self, now) || gate.isShut(self, now) {
 		return false
 	}
@@ -212,7 +210,7 @@ func (r *Relay) screen(in *incoming, p *block.Packet, flood *block.Flood, now ti
 			return
 		}
 		port, class := p.Entry.Port(), p.Entry.Class()
-		if r.allowanceFor(a.Origin, port, class).overRate(l.peer, now) || r.gateFor(a.Origin, port, class).isShut(l.peer, now) {
+		if r.allowanceFor(a.Origin, port, class).overRate(l.peer, now) || r.gateFor(a.Origin, port, class, &a.Course).isShut(l.peer, now) {
 			r.stats.Limited++
 			return
 		}
@@ -235,7 +233,7 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		return
 	}
 	s, allowed := r.source(a.Origin, p.Entry.Class()), r.allowanceFor(a.Origin, p.Entry.Port(), p.Entry.Class())
-	gate := r.gateFor(a.Origin, p.Entry.Port(), p.Entry.Class())
+	gate := r.gateFor(a.Origin, p.Entry.Port(), p.Entry.Class(), &a.Course)
 	if allowed.overRate(from, now) || gate.isShut(from, now) {
 		r.stats.Limited++
 		return

@@ -110,13 +110,9 @@ func (p *Planner) Suspects() []route.Suspect { return p.suspicion().Suspects() }
 
 // Choose returns the tree for an authority's voters and for other hosts that are to hear its calls.
 // It keeps to the links of a guide, if one is given, which is another opener's tree.
-// It returns nil unless this host may open for the authority, since no other has a share of the plan.
+// An outgoing opener has no share of the plan, and pays no tolls.
 func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, audience wire.Bits, guide []manifest.Link) *Tree {
-	tolls, opens := p.tolls[authority]
-	if !opens {
-		return nil
-	}
-	atlas, self := p.atlases.Current(), int(p.env.Self)
+	atlas, self, tolls := p.atlases.Current(), int(p.env.Self), p.tolls[authority]
 	price := p.suspicion().Price(guided(route.Slowed(tolled(atlas, tolls), &p.env.Outages), guide, atlas.Len()))
 	wanted := route.SetOf(voters)
 	for host := range audience.All() {

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/tree"
 )
@@ -17,8 +18,6 @@ const (
 	maxRepliesEach = 4
 	// lateRepliesFor is how long after its deadline a call still passes replies on.
 	lateRepliesFor = 2 * time.Second
-	// A tree that brings sparePercent of a quorum can lose some more.
-	sparePercent = 110
 )
 
 // Call is a request in progress.
@@ -32,6 +31,7 @@ type Call struct {
 	tree *tree.Tree
 	// voters leaves out this host, and any that is quarantined or not in the mesh.
 	voters []core.HostID
+	seats  seats
 	// sent holds what each voter has sent, by the hash of its content.
 	sent    map[core.HostID][]keys.Hash
 	began   time.Duration
@@ -81,6 +81,7 @@ func (s *Series) Call(request Request) *Call {
 			c.voters = append(c.voters, voter)
 		}
 	}
+	c.countSeats()
 	c.chooseWays()
 	c.chooseReach()
 	c.spareSlowLinks()
@@ -98,14 +99,14 @@ func (s *Series) Call(request Request) *Call {
 func (c *Call) chooseWays() {
 	s, m, last := c.series, &c.message, c.series.last
 	// Those whom the tree has missed must not lose their vote. A later step needs them only if the rest are few.
-	if missed := s.electorate.missed; last == nil || len(c.voters)-missed.Count() < c.quorum()*sparePercent/100 {
+	if missed := s.electorate.missed; last == nil || !c.isAmple(without(route.SetOf(c.voters), missed)) {
 		m.Flood = slices.Clone(missed)
 	}
 	if last != nil {
 		if last.stopped && !last.takesRoll() {
 			m.Ends = last.message.Number
 		}
-		s.flooding = s.flooding || last.neededFloods() && !last.keepsUp(last.quorum()-len(last.routedAt))
+		s.flooding = s.flooding || last.neededFloods() && !last.keepsUp(last.lacks(last.routed))
 		for voter := range last.rescued {
 			if !last.routed.Has(int(voter)) {
 				m.Flood.Add(int(voter))
@@ -135,16 +136,17 @@ func (c *Call) spareSlowLinks() {
 		return
 	}
 	behind := scope.Of(c.g.env.Manifest()).BehindSlow(c.g.env.Self, c.voters)
-	others := slices.Clone(last.heard)
-	for v := range behind.All() {
-		others.Remove(v)
+	if c.isQuorum(without(last.heard, behind)) {
+		c.spared, c.message.Flood = behind, without(c.message.Flood, behind)
 	}
-	if c.isQuorum(others) {
-		c.spared = behind
-		for v := range behind.All() {
-			c.message.Flood.Remove(v)
-		}
+}
+
+func without(hosts, others wire.Bits) wire.Bits {
+	hosts = slices.Clone(hosts)
+	for v := range others.All() {
+		hosts.Remove(v)
 	}
+	return hosts
 }
 
 // course keeps a call to its tree while all is well, since each host that carries it pays a frame and a signature check.

@@ -74,9 +74,9 @@ func (g *Gatherer) floodWaiting() {
 		if !in.ofUse() {
 			return true
 		}
-		entry, leaf := in.shorten(in.reply, true)
+		entry, leaf, expected := in.bundled()
 		cost := entryOverhead + len(entry.Data) + len(leaf)
-		if len(entries) == maxInBundle || size > 0 && size+cost > block.MaxBundlePayload || !in.pay(entry.Form, cost) {
+		if len(entries) == maxInBundle || size > 0 && size+cost > block.MaxBundlePayload || !in.pay(expected, cost) {
 			return false
 		}
 		if cost > block.MaxBundlePayload { // It is rare, and would make the proof against a forger large.
@@ -101,10 +101,10 @@ func (g *Gatherer) floodWaiting() {
 	}
 }
 
-// pay charges a flooded reply to its caller's allowance as an opener, or else to the spare one.
-func (in *Incoming) pay(form Form, cost int) bool {
+// pay charges a flooded reply to its caller's allowance as an opener, if it is the expected one, or else to the spare one.
+func (in *Incoming) pay(expected bool, cost int) bool {
 	m, id, now := in.g.env.Manifest(), in.latest.Authority, in.g.env.Now()
-	if form != Whole && in.g.opens(in.Caller, id) {
+	if expected && in.g.opens(in.Caller, id) {
 		floods := in.caller.floods[id]
 		if floods.Take(now, m.Authorities[id].Period/floodsPerSlot, 2*floodsPerSlot) {
 			in.caller.floods[id] = floods

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ func (c *Call) quorumTrip() time.Duration {
 	if 2*c.thought > c.age() {
 		return c.trips[len(c.trips)*2/3]
 	}
-	return c.trips[min(len(c.trips), c.quorum())-1]
+	return c.trips[cmp.Or(c.tripsOfQuorum, len(c.trips))-1]
 }
 
 // HeardBy returns the age at which voters may first have heard the call: that of its first list, once floods have brought what the tree did not.

@@ -23,7 +23,7 @@ type futility struct {
 // noteFutility counts only a round that lacked so many that a way to a quorum would be a way to some of any sample.
 func (c *Call) noteFutility() {
 	v, heard := &c.series.electorate.futility, c.heard.Count()
-	farFromQuorum := 3*(c.quorum()-heard) >= len(c.voters)-heard
+	farFromQuorum := 3*c.lacks(c.heard) >= len(c.voters)-heard
 	if c.listedAt > 0 && len(c.rescued) == 0 && farFromQuorum {
 		*v = futility{v.rounds + 1, c.began}
 	} else {

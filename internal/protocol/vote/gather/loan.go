@@ -45,7 +45,9 @@ func (s *Series) chooseTree(voters []core.HostID, audience wire.Bits) {
 		guide = block.TreeLinks(l.manifest, l.root, l.code)
 	}
 	s.noteLosses(s.electorate.tree)
-	s.tree = s.g.trees.Choose(s.electorate.authority, voters, audience, guide)
+	if s.tree = nil; s.g.opens(env.Self, s.electorate.authority) {
+		s.tree = s.g.trees.Choose(s.electorate.authority, voters, audience, guide)
+	}
 	s.electorate.tree = s.tree
 	if lapsed := l.code != nil && l.root == env.Self && !s.guided; lapsed && s.tree != nil && !bytes.Equal(s.tree.Code, l.code) {
 		l.code, s.suspect = nil, true

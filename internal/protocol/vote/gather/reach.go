@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/tree"
 )
 
 // Floods keep to the authority's region. They go wide, through the whole mesh, only for voters that the region has not brought.
@@ -57,10 +58,10 @@ func (g *Gatherer) courseFrom(reach scope.Reach, to wire.Bits) block.Course {
 	return block.Course{}
 }
 
-// NeedsMesh reports whether floods have lately brought some of an authority's voters only from beyond its region.
-func (g *Gatherer) NeedsMesh(id manifest.AuthorityID) bool {
-	e := g.electorates[id]
-	return e != nil && len(e.far) > 0 && g.env.Now() < e.farUntil
+// CourseToVoters is Course for a flood that is no call, and must reach the voters as this host's calls do: by its last tree too, and wide if those have lately had to.
+func (g *Gatherer) CourseToVoters(id manifest.AuthorityID, to wire.Bits, wide bool) block.Course {
+	e := g.electorate(id)
+	return g.takingIn(e.tree, g.Course(id, to, wide || len(e.far) > 0 && g.env.Now() < e.farUntil))
 }
 
 // ring keeps the region's backup links for a series in which voters have been missed. All outcomes would fill them, and so would the replies of all in every round.
@@ -75,18 +76,23 @@ func (c *Call) ring() int {
 	return scope.LeanRing
 }
 
-// bound returns the part of the mesh for the call's next flood. That takes in the series' tree, which may have found a way round the region.
+// bound returns the part of the mesh for the call's next flood.
 func (c *Call) bound(lastResort bool) block.Course {
-	s := c.series
-	course := c.g.courseFrom(scope.Reach{Authority: s.electorate.authority, Ring: c.ring()}, c.message.Audience)
+	course := c.g.courseFrom(scope.Reach{Authority: c.message.Authority, Ring: c.ring()}, c.message.Audience)
 	course.LastResort = lastResort
-	if m := c.g.env.Manifest(); s.tree != nil && s.tree.Manifest == m && course.Bound == block.InRing {
-		ring := scope.Of(m).Ring(course.Reach)
-		for _, link := range block.TreeLinks(m, c.g.env.Self, s.tree.Code) {
-			if !ring.Crosses(link.A, link.B) && !c.g.atlases.Current().Removed(int(link.A)) && !c.g.atlases.Current().Removed(int(link.B)) {
-				course.Scope.Add(int(link.A))
-				course.Scope.Add(int(link.B))
-			}
+	return c.g.takingIn(c.series.tree, course)
+}
+
+// takingIn adds a tree, which may be nil, to a course. It may have found a way round the region.
+func (g *Gatherer) takingIn(t *tree.Tree, course block.Course) block.Course {
+	if t == nil || course.Bound != block.InRing {
+		return course
+	}
+	ring, atlas := scope.Of(g.env.Manifest()).Ring(course.Reach), g.atlases.Current()
+	for _, link := range block.TreeLinks(t.Manifest, g.env.Self, t.Code) {
+		if !ring.Crosses(link.A, link.B) && !atlas.Removed(int(link.A)) && !atlas.Removed(int(link.B)) {
+			course.Scope.Add(int(link.A))
+			course.Scope.Add(int(link.B))
 		}
 	}
 	return course
@@ -113,7 +119,7 @@ func (c *Call) chooseReach() {
 		joined := s.joined()
 		m.Wide = s.last == nil || slices.ContainsFunc(s.last.voters, func(voter core.HostID) bool { return (s.wentFar || w.far.Has(int(voter))) && !joined(voter) })
 	case s.last != nil: // If the region has brought too few, the unheard may be far too.
-		m.Wide = s.wentFar && !s.regionWillDo()
+		m.Wide = s.wentFar && !c.regionWillDo()
 		unheardToo := len(far) == 0 || !c.isQuorum(s.near)
 		for _, voter := range c.voters {
 			if unheardToo && !s.near.Has(int(voter)) {
@@ -148,14 +154,9 @@ func (g *Gatherer) regionOf(caller core.HostID, m *CallMessage) *scope.Ring {
 }
 
 // regionWillDo reports whether the voters that the region has brought are a quorum with some to spare, so that later steps need no far ones.
-func (s *Series) regionWillDo() bool {
-	e, hosts, agents := s.g.env.Manifest().Outline(s.electorate.authority), 0, 0
-	for _, member := range e.Members {
-		if s.near.Has(int(member.Host)) || member.Host == s.g.env.Self {
-			hosts, agents = hosts+1, agents+len(member.Agents)
-		}
-	}
-	return e.Quorum(hosts*100/sparePercent, agents*100/sparePercent)
+func (c *Call) regionWillDo() bool {
+	hosts, agents := c.seats.weigh(c.series.near)
+	return c.seats.Quorum(hosts*100/sparePercent, agents*100/sparePercent)
 }
 
 // noteOrders follows the call and each list.

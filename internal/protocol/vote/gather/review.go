@@ -60,6 +60,8 @@ type arrivals struct {
 	rescued map[core.HostID]time.Duration
 	// trips holds the time that each voter's first reply, and the call before it, spent on the way.
 	trips []time.Duration
+	// tripsOfQuorum is how many of those made a quorum, or 0.
+	tripsOfQuorum int
 	// routedAt holds when each of routed came.
 	routedAt []time.Duration
 	// slowest is the longest trip by a route, and thought the longest that a voter took.
@@ -86,16 +88,20 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, e *Entry) {
 		if !byRoute {
 			c.rescued[voter] = soundUntil(age, trip)
 		}
-		if c.request.Slow && len(c.trips) == c.quorum() {
+		if c.tripsOfQuorum == 0 && c.isQuorum(c.heard) {
+			c.tripsOfQuorum = len(c.trips)
+		}
+		if c.request.Slow && len(c.trips) == c.tripsOfQuorum {
 			c.g.env.After(c.patience()/4, c.awaitTail)
 		}
 	}
 	if until, ok := c.rescued[voter]; !byRoute || c.routed.Has(v) || ok && age > until {
 		return
 	}
+	hadQuorum := len(c.routedAt) > 0 && c.isQuorum(c.routed)
 	c.routed.Add(v)
 	c.slowest, c.routedAt = max(c.slowest, trip), append(c.routedAt, age)
-	if e := c.series.electorate; len(c.routedAt) == c.quorum() && !c.reviewed {
+	if e := c.series.electorate; !hadQuorum && !c.reviewed && c.isQuorum(c.routed) {
 		c.slowed, c.tripOfTree = c.turnedSlow(), c.slowest
 		c.series.suspect = c.series.suspect || c.slowed
 		c.follow(&e.roundTrip, c.slowest)
@@ -153,19 +159,11 @@ func (c *Call) neededFloods() bool {
 // isMarginal reports whether a tree still loses replies to an attack, and is so slow that its round could not afford a timeout.
 func (c *Call) isMarginal() bool {
 	lossy := c.message.Attacked && c.heard.Count() > c.routed.Count()
-	if c.g.env.Overload() > 0 && c.routed.Count() >= c.quorum()*sparePercent/100 {
+	if c.g.env.Overload() > 0 && c.isAmple(c.routed) {
 		return false // The floods themselves may be what slows it, and would then never end.
 	}
 	return lossy && c.tripOfTree > c.series.longestTimeout()*3/4 && !c.g.env.ShortOfCPU()
 }
-
-// isQuorum counts the caller too.
-func (c *Call) isQuorum(voters wire.Bits) bool {
-	return manifest.Supermajority(voters.Count()+1, len(c.voters)+1)
-}
-
-// quorum is how many replies make one with the caller's own.
-func (c *Call) quorum() int { return max(2*(len(c.voters)+1)/3, 1) }
 
 // keepsUp reports whether the tree has lately brought as many replies as it still owes. It is then slow, and not broken.
 func (c *Call) keepsUp(owed int) bool {

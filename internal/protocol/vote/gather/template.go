@@ -16,29 +16,45 @@ type Template struct {
 	Prefix  []byte
 }
 
-// shorten returns a reply of this host's as an entry. With batch it returns a ballot's leaf, in place of its signature.
-func (in *Incoming) shorten(payload []byte, batch bool) (entry Entry, leaf []byte) {
+// expected returns this host's reply as a statement, and the rest of its body, if it fits the call's template.
+func (in *Incoming) expected(payload []byte) (s core.Statement, rest []byte, fits bool) {
 	env, expect := in.g.env, in.latest.Expect
-	entry = Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Wide: in.widened, Data: payload}
 	s, err := core.DecodeStatement(payload, expect.Purpose)
-	rest, fits := bytes.CutPrefix(s.Body, expect.Prefix)
-	switch {
-	case expect.Purpose == "" || err != nil || !fits:
-	case s.Host != env.Self || s.Incarnation != env.Incarnation || s.Manifest != env.Manifest().Number:
-	case s.Purpose != core.PurposeBallot:
-		entry.Form, entry.Data = Unsigned, rest
-	case batch:
-		entry.Form, entry.Data, leaf = Batched, rest, s.Leaf(env.Manifest())
-	default:
-		entry.Form, entry.Data = Signed, slices.Concat(rest, s.Signature[:])
+	rest, fits = bytes.CutPrefix(s.Body, expect.Prefix)
+	return s, rest, fits && err == nil && expect.Purpose != "" && s.Host == env.Self && s.Incarnation == env.Incarnation
+}
+
+func (in *Incoming) whole(payload []byte) Entry {
+	return Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Wide: in.widened, Data: payload}
+}
+
+// bundled returns this host's reply as an entry of a bundle, with a ballot's leaf in place of its signature, and says whether it fits the template.
+// A reply names its term's manifest, and a bundle the newest. Either binds the voter, so a ballot takes the bundle's unless its key has been rotated since.
+func (in *Incoming) bundled() (entry Entry, leaf []byte, fits bool) {
+	env, m := in.g.env, in.g.env.Manifest()
+	s, rest, fits := in.expected(in.reply)
+	if entry = in.whole(in.reply); !fits {
+		return entry, nil, false
 	}
-	return entry, leaf
+	if s.Purpose != core.PurposeBallot {
+		entry.Form, entry.Data = Unsigned, rest
+	} else if key, _, err := env.Chain.KeyAt(s.Manifest, env.Self); err == nil && m.Trusts(env.Self, key) {
+		s.Manifest = m.Number
+		entry.Form, entry.Data, leaf = Batched, rest, s.Leaf(m)
+	}
+	return entry, leaf, true
 }
 
 // alone returns a reply of this host's for a packet of its own.
 func (in *Incoming) alone(payload, hint []byte) []byte {
-	l := LoneReply{Manifest: in.g.env.Manifest().Number, Incarnation: in.g.env.Incarnation, Hint: hint}
-	l.Entry, _ = in.shorten(payload, false)
+	l := LoneReply{Manifest: in.g.env.Manifest().Number, Incarnation: in.g.env.Incarnation, Entry: in.whole(payload), Hint: hint}
+	switch s, rest, fits := in.expected(payload); {
+	case !fits:
+	case s.Purpose == core.PurposeBallot:
+		l.Manifest, l.Form, l.Data = s.Manifest, Signed, slices.Concat(rest, s.Signature[:])
+	default:
+		l.Manifest, l.Form, l.Data = s.Manifest, Unsigned, rest
+	}
 	return l.Encode()
 }
 

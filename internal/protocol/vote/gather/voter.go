@@ -134,8 +134,7 @@ func (g *Gatherer) hear(p core.Packet) {
 }
 
 func (g *Gatherer) opens(host core.HostID, id manifest.AuthorityID) bool {
-	authorities := g.env.Manifest().Authorities
-	return int(id) < len(authorities) && slices.Contains(authorities[id].Openers, host)
+	return int(id) < len(g.env.Manifest().Authorities) && slices.Contains(g.Openers(id), host)
 }
 
 // noteTrail keeps the way of a call that a removed host brought first. No flood of replies goes that way.

@@ -107,7 +107,8 @@ func (q *Inquiry) Ask(c *Call) {
 		q.series.TryRoutesFirst()
 	}
 	q.Call = q.series.Call(gather.Request{
-		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.desk.openers(q.Slot.Authority), Slow: c.Kind == CallMotion, Enough: q.enough(c), Expect: q.Expect, OnReply: q.receive,
+		Payload: c.Encode(), Voters: q.HostIDs(), Electorate: q.Electorate, Listeners: q.desk.openers(q.Slot.Authority),
+		Slow: c.Kind == CallMotion, Enough: q.enough(c), Expect: q.Expect, OnReply: q.receive,
 		OnHint: func(hint []byte) { q.hint = hint },
 		Wanted: func(voter core.HostID) bool {
 			member, _ := q.Member(voter)

@@ -8,6 +8,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/scope"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -18,16 +20,29 @@ const loopHosts, middle = 48, 2
 
 var regionVoters = []int{0, 1, 3, 4, 5}
 
-func newRegion(t *testing.T) *world {
-	tooltest.Slow(t)
-	edges := ""
+func newRegion(t *testing.T) *world { return newRegionAmong(t, loopHosts) }
+
+func loopEdges() (edges string) {
 	for host := range loopHosts {
 		edges += fmt.Sprintf(" h%d-h%d", host, (host+1)%loopHosts)
+	}
+	return edges
+}
+
+// newRegionAmong adds hosts in a dead end, which only make the mesh large, and are down.
+func newRegionAmong(t *testing.T, hosts int) *world {
+	tooltest.Slow(t)
+	edges := loopEdges()
+	for host := loopHosts; host < hosts; host++ {
+		edges += fmt.Sprintf(" h%d-h%d", map[bool]int{true: loopHosts / 2, false: loopHosts + (host-loopHosts-1)/8}[host == loopHosts], host)
 	}
 	body := sim.Layout(edges)
 	a := &body.Authorities[0]
 	a.Openers, a.Proposers, a.Voters = []manifest.HostID{0, 4}, nil, []manifest.AgentID{0, 1, 3, 4, 5}
 	w := worldOf(t, sim.Options{Body: body, Seed: 1})
+	for _, h := range w.Hosts[loopHosts:] {
+		h.Crash()
+	}
 	w.want(round.Saved, w.propose(0), period, regionVoters...)
 	return w
 }
@@ -78,6 +93,41 @@ func TestStandbyTakesOverAcrossACutRegion(t *testing.T) {
 	if w.want(round.Saved, w.propose(4), period, regionVoters...); claims == 0 {
 		t.Error("the acting host was not asked")
 	}
+}
+
+func TestLargeMotionsAreSavedInEverySlotAcrossACutRegionOfALargeMesh(t *testing.T) {
+	w := newRegionAmong(t, scope.Large)
+	w.Hosts[middle].Crash()
+	for i := range 20 {
+		w.nextSlot()
+		q := question(fmt.Sprint("large ", i))
+		q.Payload = make([]byte, 8000)
+		slot := sure(w.try(0, q)).Motion.Slot.Number
+		if r := w.want(round.Saved, slot, period-10*time.Millisecond, regionVoters...); r.Late {
+			t.Errorf("round %d was late", i)
+		}
+	}
+}
+
+func TestSlotOfASmallMotionIsClosedInTimeAcrossACutRegionOfALargeMesh(t *testing.T) {
+	closeAcrossACut(t, 100)
+}
+
+func TestSlotOfALargeMotionIsClosedInTimeAcrossACutRegionOfALargeMesh(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN13b", "want it certified")
+	closeAcrossACut(t, 8000)
+}
+
+func closeAcrossACut(t *testing.T, payload int) {
+	w := newRegionAmong(t, scope.Large)
+	w.Hosts[middle].Crash()
+	w.Run(10 * period)
+	w.swallow(quorum.CallEndorse)
+	w.nextSlot()
+	q := question("lost")
+	q.Payload = make([]byte, payload)
+	w.want(round.Failed, sure(w.try(0, q)).Motion.Slot.Number, period+5*time.Second, regionVoters...)
 }
 
 func TestAuthorityMovesToAnotherRegion(t *testing.T) {

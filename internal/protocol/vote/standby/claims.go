@@ -18,6 +18,8 @@ const (
 	repeatGap, repeatBurst = 50 * time.Millisecond, 8
 	// A first answer keeps within nearHops of the ways between the openers.
 	nearHops = 2
+	// wideSlots is how long claims go wide after a rival has taken a slot. A rogue that waits for that to end gains one turn.
+	wideSlots = 1000
 )
 
 func (r *Rota) mayRepeat() bool {
@@ -25,12 +27,22 @@ func (r *Rota) mayRepeat() bool {
 }
 
 // claim floods the slots that this host wants, and those that it yields.
-func (r *Rota) claim(slots []uint64) { r.claimIn(r.gatherer.NeedsMesh(r.id), slots) }
+func (r *Rota) claim(slots []uint64) { r.claimIn(false, slots) }
 
 // claimIn keeps a claim to the authority's region, unless it is to go wide. One that is repeated does: the region may be cut.
+// No voter answers a claim, so only a rival's round shows that they have not heard one. Claims then go wide for long.
 func (r *Rota) claimIn(wide bool, slots []uint64) {
+	present := r.terms.Present()
 	r.untold = nil
-	r.tell(r.gatherer.Course(r.id, route.SetOf(r.terms.Concerned(r.terms.At(r.terms.Present()))), wide), slots)
+	r.tell(r.gatherer.CourseToVoters(r.id, route.SetOf(r.terms.Concerned(r.terms.At(present))), wide || present < r.wideUntil), slots)
+}
+
+// noteUnheard follows a slot that a rival has taken from this host, and repeats a claim that the voters may lack.
+func (r *Rota) noteUnheard() {
+	wasWide := r.terms.Present() < r.wideUntil
+	if r.wideUntil = r.terms.Present() + wideSlots; !wasWide && r.claimsAhead() {
+		r.claim(r.claims[r.env.Self].Slots)
+	}
 }
 
 // extend is claim for slots that add to those held. Voters go by the best claim alone, and all the hosts of a failing authority claim
@@ -290,7 +302,7 @@ func (r *Rota) AskToYield(number uint64, now time.Time) time.Duration {
 		wait += crossing
 	}
 	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing && (r.lastAsked.IsZero() || r.mayRepeat()) {
-		wide := r.gatherer.NeedsMesh(r.id) || !r.lastAsked.IsZero() && r.awaitsLiveHost(number)
+		wide := !r.lastAsked.IsZero() && r.awaitsLiveHost(number)
 		r.lastAsked = now
 		later := slices.DeleteFunc(slices.Clone(r.claims[r.env.Self].Slots), func(held uint64) bool { return held <= number })
 		r.claimIn(wide, append([]uint64{number}, later...))

@@ -77,6 +77,8 @@ type Rota struct {
 	saved *tally.Motion
 	// lostIn, unless 0, is a slot in which a rival cost this host its round, and savedIn the last in which it saved one.
 	lostIn, savedIn uint64
+	// wideUntil is the slot from which claims keep to the region again.
+	wideUntil uint64
 }
 
 // NewRota returns an authority's rota.
@@ -298,6 +300,8 @@ func (r *Rota) NoteResult(result *history.Result) {
 		refusals := slices.Collect(maps.Values(r.rounds.In(result.Slot).Refusals))
 		if slices.Contains(refusals, RefusedForClaim) || slices.Contains(refusals, RefusedForRival) {
 			r.lose(result.Slot)
+		} else if result.Motion != nil && r.Outranks(self, result.Slot, result.Motion.Opener()) {
+			r.noteUnheard()
 		}
 	}
 }
@@ -308,4 +312,5 @@ func (r *Rota) lose(number uint64) {
 	if r.needsOwnSlot() {
 		r.giveBackAfter(number)
 	}
+	r.noteUnheard()
 }

@@ -1,10 +1,8 @@
 package suspect
 
 import (
-	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 )
@@ -38,8 +36,7 @@ func (l *Lookout) watchNeighbours(elapsed time.Duration) {
 		junk := over(now.Refused-n.last.Refused, mostRefused) + over(now.Replayed+now.Stray-n.last.Replayed-n.last.Stray, mostJunk) + over(now.Proofs-n.last.Proofs, mostProofs)
 		floods := over(now.OtherFloods-n.last.OtherFloods, mostOtherFloods)
 		if sent := now.RoundFloods - n.last.RoundFloods; over(sent, mostRoundFloods) > 0 {
-			slots := core.SlotsPerSecond(m, func(a *manifest.Authority) bool { return slices.Contains(a.Openers, host) })
-			floods += over(sent, mostRoundFloods+slots*roundFloodsPerSlot)
+			floods += over(sent, mostRoundFloods+l.relay.SlotsOf(host)*roundFloodsPerSlot)
 		}
 		unread := now.Throttled || n.last.Throttled
 		n.last = now
