@@ -93,3 +93,5 @@ Eleven variants of `close-and-uneven` were played, once each: links of 6 to 12 m
 
 **What it costs.** A ballot that could have been saved with under about 90 ms to spare is given up. And on paths too long for a vote that is held for a silent agent, the tally is now inconclusive in time, where it was late with a winner.
 Two tests had demanded the old answers: `TestBallotsBehindALateAbstentionAreWaitedFor`, whose successor has one voter more, and `TestVotesHeldForASilentAgentAreWaitedForOnLongPaths`.
+
+Both have their old demands again: see [RV1](bugs/RV1-close-vote-is-never-won.md).

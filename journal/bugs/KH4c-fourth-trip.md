@@ -29,6 +29,6 @@ No opener could pass the other five, or only with no slack at all. Times are in 
 | Paths become long beside a dead voter | 720, for a bare quorum | 1,320 | `TestVoterThatWasGoneLastTimeGetsNoTimeThatSlowStepsNeed` |
 | Floods carry the round | 800, for a bare quorum | 1,190 | `TestCloseVoteThatFloodsCarryCountsTheirWaveAndEndsInTime` |
 
-`TestWaitForBallotsLeavesTimeToKeepTheRecord` has the first two among 3f+1 voters, and demands that they end in time.
+`TestWaitForBallotsLeavesTimeToKeepTheRecord` has the first two among 3f+1 voters, and demands that they end in time. `TestCloseVotesOfAFourthTripAreWonInTime` has all five with their old numbers and demands, as expected failures (RV3).
 
 `TestPruningKeepsTheLockOfATallyThatOnlyRevokedHostsLearned` needs a tally that only its opener has learned, so it has five voters. Among four, its fault now leaves the record on three: `TestOpenerAmongFourVotersIsNeverAloneWithASavedTally`.

@@ -108,6 +108,11 @@ func (a Agreement) highestBacked(votes []int, backers int) int {
 	return Undecided
 }
 
+// HasWinner reports whether a count gives a winner already.
+func (a Agreement) HasWinner(q *Question, c *Count) bool {
+	return a.judge(q, c.Votes, c.Abstained).Winner != Undecided
+}
+
 // CouldChange reports whether the ballots of so many more agents could change what a count allows, or show that it is
 // undecided. No mix of choices can do that unless all of them can by abstaining, or by backing the leader or the top step.
 func (a Agreement) CouldChange(q *Question, c *Count, awaited int) bool {

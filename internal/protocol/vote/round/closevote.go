@@ -13,7 +13,8 @@ import (
 // An opener that has a quorum waits for the ballots that could change the result, until the time that is left is what
 // its later steps need. For a ballot that is due, it reckons with steps as they usually go. For any other it keeps
 // the time for a timeout and floods. Only the first wave of ballots is never cut short, however slow it is: those
-// are sure to come, and a forecast is not. journal/close-votes.md has what else was tried.
+// are sure to come, and a forecast is not. Once a winner has come just too late for that, the next close votes wait for
+// all that is due, or each retry would end the same way. journal/close-votes.md has what else was tried.
 
 const (
 	// One part in graceShare of the deadline covers the way between an agent and its host, for a vote and for a result.
@@ -26,6 +27,8 @@ const (
 	lullShare = 3
 	// luckPercent of their usual time is the least that steps may take.
 	luckPercent = 66
+	// patientRounds is how many close votes wait past their time, after a winner that came only then.
+	patientRounds = 4
 	// absenceHolds is for how long after its opening a round shows who is absent. A host that has been back for that long is owed its say.
 	absenceHolds = 5 * time.Second
 )
@@ -44,6 +47,8 @@ type recentRounds struct {
 	openedAt time.Duration
 	// refused is set from when a voter refuses a tally for its culprits, until a quorum endorses one.
 	refused bool
+	// patience is how many more close votes wait for the ballots that are due, though that makes them late.
+	patience int
 }
 
 func (r *recentRounds) missed(host core.HostID) bool {
@@ -84,6 +89,8 @@ type ballotWait struct {
 	alarm         *core.Alarm
 	// sparesBy is the age at which the wait for spare ballots ends, or 0 before it begins.
 	sparesBy time.Duration
+	// patient says that the round may wait past its time, and overran that its time has run out with the result still open.
+	patient, overran bool
 }
 
 func (o *opening) age() time.Duration { return o.env.Now() - o.wait.openedAt }
@@ -128,8 +135,8 @@ func (o *opening) leaving(steps time.Duration) time.Duration {
 }
 
 // lastCalls returns until what age a ballot is waited for: from a host that replied in the last round, and from one that did not.
-// Both allow for some delay of the call and of the reply.
-func (o *opening) lastCalls(delay time.Duration) (living, absent time.Duration) {
+// The first leaves the later steps their time, and is put off to patient if that has cost a winner. All allow for some delay of the call and of the reply.
+func (o *opening) lastCalls(delay time.Duration) (living, patient, absent time.Duration) {
 	w, heard := &o.wait, o.ballots.Call.HeardBy()
 	usual, ambushed := o.laterSteps()
 	// By then a host has cast its ballot, and a flood has brought it if the tree did not.
@@ -138,27 +145,53 @@ func (o *opening) lastCalls(delay time.Duration) (living, absent time.Duration) 
 	wave := min(w.ballotAfter+w.step/lullShare, max(2*w.step, heard+w.step))
 	absent = max(wave, min(due, o.leaving(ambushed)))
 	if w.quorumAfter+usual*luckPercent/100 > o.Deadline { // The round is late in any case, and is of more use with a winner.
-		return max(wave, due), absent
+		return max(wave, due), 0, absent
 	}
-	return max(wave, min(due, o.leaving(usual)), o.leaving(ambushed)), absent
+	// Ballots that are streaming in get the steps' slack too.
+	streaming := min(w.ballotAfter+o.Deadline/graceShare, o.leaving(usual-usual/(slackShare+1))+o.Deadline/graceShare/2)
+	return max(wave, min(due, max(o.leaving(usual), streaming)), o.leaving(ambushed)), min(due, o.Deadline-w.step), absent
 }
 
-// awaitsDeciders reports whether to put off a tally of a quorum's ballots, for missing ones that could change its result.
-func (o *opening) awaitsDeciders(members, missing wire.Bits) bool {
-	count, age := tally.Count{Votes: make([]int, len(o.motion.Options))}, o.age()
+func (o *opening) countOf(members wire.Bits) *tally.Count {
+	count := &tally.Count{Votes: make([]int, len(o.motion.Options))}
 	for member := range members.All() {
 		for _, choice := range o.choices[member] {
 			count.Add(choice)
 		}
 	}
-	if len(missing) == 0 || !o.CouldChange(&o.motion.Question, &count, o.Agents(missing)) {
+	return count
+}
+
+// noteOverrun runs when only a late tally could count the ballots that may decide.
+func (o *opening) noteOverrun() {
+	if w, lately := &o.wait, &o.auth.lately; !w.overran {
+		w.overran, w.patient, lately.patience = true, lately.patience > 0, max(0, lately.patience-1)
+	}
+}
+
+// noteLateBallot follows each ballot, whether or not the tally is signed.
+func (o *opening) noteLateBallot() {
+	if o.wait.overran && o.HasWinner(&o.motion.Question, o.countOf(o.valid)) {
+		o.auth.lately.patience = patientRounds
+	}
+}
+
+// awaitsDeciders reports whether to put off a tally of a quorum's ballots, for missing ones that could change its result.
+func (o *opening) awaitsDeciders(members, missing wire.Bits) bool {
+	count, age := o.countOf(members), o.age()
+	if len(missing) == 0 || !o.CouldChange(&o.motion.Question, count, o.Agents(missing)) {
 		return false
 	}
 	if o.ballots.Checking { // More have come, and their check ends with another look.
 		return true
 	}
-	living, absent := o.lastCalls(o.env.Overload())
-	cutOff, _ := o.lastCalls(0) // Lost links explain such a host's silence better than overload does.
+	living, patient, absent := o.lastCalls(o.env.Overload())
+	cutOff, _, _ := o.lastCalls(0) // Lost links explain such a host's silence better than overload does.
+	if age >= living && !o.HasWinner(&o.motion.Question, count) {
+		if o.noteOverrun(); o.wait.patient {
+			living = max(living, patient)
+		}
+	}
 	votes, unexplained, next := 0, 0, living
 	for member := range missing.All() {
 		host, until := o.Members[member].Host, living
@@ -174,12 +207,12 @@ func (o *opening) awaitsDeciders(members, missing wire.Bits) bool {
 			votes, next = votes+len(o.Members[member].Agents), min(next, until)
 		}
 	}
-	if o.CouldChange(&o.motion.Question, &count, votes) {
+	if o.CouldChange(&o.motion.Question, count, votes) {
 		o.wait.alarm.By(o.wait.openedAt + next)
 		return true
 	}
 	// The wait may have left no time for a timeout. But the dead are no sign of an attack.
-	if o.CouldChange(&o.motion.Question, &count, unexplained) {
+	if o.CouldChange(&o.motion.Question, count, unexplained) {
 		o.ballots.Call.Brace(o.ballots.Call.IfAmbushed(o.stepsLeft()))
 	}
 	return false

@@ -70,20 +70,25 @@ func TestWaitForBallotsLeavesTimeToKeepTheRecord(t *testing.T) {
 
 // The ballot that completes a late quorum is a silent agent's.
 func TestBallotsBehindALateAbstentionAreWaitedForWhileTheLaterStepsFit(t *testing.T) {
-	w := newWorld(t, 11)
-	w.choose = func(agent manifest.AgentID) int {
-		return []int{no, no, no, no, yes, yes, yes, silent, yes, yes, yes}[agent]
-	}
-	w.delayLinks(100 * time.Millisecond)
-	w.want(round.Saved, w.propose(0), period, 0)
-	slot := w.propose(0)
-	for i := range 3 {
-		w.stall(8+i, time.Duration(1240+10*i)*time.Millisecond)
-	}
-	w.Run(900 * time.Millisecond)
-	w.stall(7, 320*time.Millisecond)
-	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
-		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	tooltest.Slow(t)
+	for _, choices := range [][]int{
+		{no, no, no, yes, yes, yes, silent, yes, yes, yes},
+		{no, no, no, no, yes, yes, yes, silent, yes, yes, yes},
+	} {
+		voters := len(choices)
+		w := newWorld(t, voters)
+		w.choose = func(agent manifest.AgentID) int { return choices[agent] }
+		w.delayLinks(100 * time.Millisecond)
+		w.want(round.Saved, w.propose(0), period, 0)
+		slot := w.propose(0)
+		for i := range 3 {
+			w.stall(voters-3+i, time.Duration(1240+10*i)*time.Millisecond)
+		}
+		w.Run(900 * time.Millisecond)
+		w.stall(voters-4, 320*time.Millisecond)
+		if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
+			t.Errorf("among %d voters: winner %d, late %v", voters, result.Count.Winner, result.Late)
+		}
 	}
 }
 
@@ -185,14 +190,22 @@ func TestHostThatGotTheMotionByAListIsWaitedForAsLongAsItWaitsForItsAgents(t *te
 	}
 }
 
-// In worldWithASilentAgent, "yes" needs the vote of host 9, whose second agent is silent.
-func worldWithASilentAgent(t *testing.T) *world {
-	body := sim.Layout(complete(10))
+func worldWithASilentAgent(t *testing.T) *world { return silentAgentAmong(t, 10) }
+
+// In silentAgentAmong, "yes" needs the vote of the last host, whose second agent is silent.
+func silentAgentAmong(t *testing.T, voters int) *world {
+	body := sim.Layout(complete(voters))
 	body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents)))
-	body.Agents = append(body.Agents, manifest.Agent{Name: "silent", Host: 9})
+	body.Agents = append(body.Agents, manifest.Agent{Name: "silent", Host: manifest.HostID(voters - 1)})
 	w := worldOf(t, sim.Options{Body: body})
 	w.choose = func(agent manifest.AgentID) int {
-		return []int{no, no, no, no, yes, yes, yes, yes, yes, yes, silent}[min(10, agent)]
+		switch {
+		case int(agent) >= voters:
+			return silent
+		case int(agent) < voters-(voters+1)/2-1:
+			return no
+		}
+		return yes
 	}
 	return w
 }
@@ -224,13 +237,17 @@ func TestVoterThatIsOnlySlowIsWaitedForAfterASlowStart(t *testing.T) {
 // The paths have really become long, and the voter that is missing was missing before.
 func TestVoterThatWasGoneLastTimeGetsNoTimeThatSlowStepsNeed(t *testing.T) {
 	tooltest.Slow(t)
-	w := newWorld(t, 11)
-	w.Hosts[10].Crash()
-	w.want(round.Saved, w.propose(0), period, 0)
-	w.delayLinks(220 * time.Millisecond)
-	if w.want(round.Saved, w.closeVoteAt(500*time.Millisecond), period, 0).Late {
+	if slowDownWithAVoterGone(t, 11).Late {
 		t.Error("it was late")
 	}
+}
+
+func slowDownWithAVoterGone(t *testing.T, voters int) round.Result {
+	w := newWorld(t, voters)
+	w.Hosts[voters-1].Crash()
+	w.want(round.Saved, w.propose(0), period, 0)
+	w.delayLinks(220 * time.Millisecond)
+	return w.want(round.Saved, w.closeVoteAt(500*time.Millisecond), 2*period, 0)
 }
 
 // closeVoteAt opens a round in which the last six hosts vote in favour and the rest against, all at the given time.
@@ -296,16 +313,48 @@ func TestMeshThatIsTooSlowForTheDecidingVoteSavesNoUndecidedTally(t *testing.T) 
 }
 
 // The deciding vote is held for a silent agent until 1.05 s, and three steps must follow.
-func TestVoteHeldForASilentAgentIsWaitedForOnlyIfItCanBeInTime(t *testing.T) {
+func TestVotesHeldForASilentAgentAreWaitedForOnLongPaths(t *testing.T) {
 	tooltest.Slow(t)
-	for delay, winner := range map[time.Duration]int{100 * time.Millisecond: yes, 220 * time.Millisecond: tally.Undecided} {
+	for delay, late := range map[time.Duration]bool{100 * time.Millisecond: false, 220 * time.Millisecond: true} {
 		w := worldWithASilentAgent(t)
 		w.delayLinks(delay)
 		w.propose(0)
 		w.nextSlot()
-		if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != winner || result.Late {
+		if result := w.want(round.Saved, w.propose(0), 4*period, 0); result.Count.Winner != yes || result.Late && !late {
 			t.Errorf("with links of %v: winner %d, late %v", delay, result.Count.Winner, result.Late)
 		}
+	}
+}
+
+func TestCloseVoteBesideASilentAgentIsWonFromItsFirstRetryOn(t *testing.T) {
+	tooltest.Slow(t)
+	for _, voters := range []int{10, 11} {
+		for _, ms := range []int{140, 160, 180, 220} {
+			w := silentAgentAmong(t, voters)
+			w.delayLinks(time.Duration(ms) * time.Millisecond)
+			fits := voters == 11 && ms <= 180
+			for try := range 10 {
+				result := w.want(round.Saved, w.propose(0), 4*period, 0)
+				if try > 0 && result.Count.Winner != yes || fits && result.Late {
+					t.Errorf("%d voters, links of %d ms, try %d: winner %d, late %v", voters, ms, try, result.Count.Winner, result.Late)
+				}
+			}
+		}
+	}
+}
+
+func TestCloseVotesAreInTimeAgainOnceTheWaitBringsNoWinner(t *testing.T) {
+	tooltest.Slow(t)
+	w := worldWithASilentAgent(t)
+	w.delayLinks(220 * time.Millisecond)
+	w.want(round.Saved, w.propose(0), period, 0)
+	w.choose = func(agent manifest.AgentID) int { return []int{yes, no, silent}[agent/5] }
+	var result round.Result
+	for range 5 {
+		result = w.want(round.Saved, w.propose(0), 4*period, 0)
+	}
+	if result.Late {
+		t.Error("the fifth is still late")
 	}
 }
 

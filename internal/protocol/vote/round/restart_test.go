@@ -343,9 +343,9 @@ func TestSlotsCloseWhenEachStepTakesHalfADeadline(t *testing.T) {
 	}
 }
 
-// Host 0 holds 3 of 7 agents, and makes a quorum with hosts 2 and 3. Host 2 loses
-// its disk too, which shows host 0 what it would see if that one lied. Host 3 is cut off at first.
-func TestHeavyVoterThatLostItsDiskBesideOneLiarFindsItsSavedRound(t *testing.T) {
+// Host 0 holds 3 of 7 agents, and saves a round with hosts 2 and 3. One of those that loses its disk shows host 0 what it would see if that one lied.
+func saveWithAHeavyVoter(t *testing.T) (*world, uint64) {
+	tooltest.Slow(t)
 	body := sim.Layout(complete(4))
 	for i, host := range []core.HostID{0, 0, 1} {
 		body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents)))
@@ -356,6 +356,28 @@ func TestHeavyVoterThatLostItsDiskBesideOneLiarFindsItsSavedRound(t *testing.T) 
 	slot := w.propose(0)
 	w.want(round.Saved, slot, period/2, 0)
 	w.Run(period / 20)
+	return w, slot
+}
+
+func TestHeavyVoterThatLostItsDiskNeverFailsASavedRound(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "K13", "a second outcome")
+	w, slot := saveWithAHeavyVoter(t)
+	for _, host := range []int{0, 2, 3} {
+		w.restart(host, sim.NewDisk())
+	}
+	w.tap = nil
+	w.Run(10 * period)
+	if result := w.known(1, slot); result.State != round.Overdue {
+		t.Errorf("with no sure witness of the lock, host 1 says %v", result.State)
+	}
+	w.dated = true
+	w.want(round.Saved, w.propose(0), period)
+}
+
+// Host 3 is cut off at first.
+func TestHeavyVoterThatLostItsDiskBesideOneLiarFindsItsSavedRound(t *testing.T) {
+	w, slot := saveWithAHeavyVoter(t)
 	w.Partition(3)
 	for _, host := range []int{0, 2} {
 		w.restart(host, sim.NewDisk())

@@ -25,6 +25,11 @@ type tightMesh struct {
 
 // loseRounds has some authorities' rounds fail in one period.
 func loseRounds(t *testing.T, voters, lost int) tightMesh {
+	return loseRoundsUnder(t, time.Millisecond, voters, lost)
+}
+
+// loseRoundsUnder also says how late the hosts' timers ring.
+func loseRoundsUnder(t *testing.T, overload time.Duration, voters, lost int) tightMesh {
 	body := sim.Layout(complete(voters))
 	for i := 1; i < crowd; i++ {
 		body.Authorities = append(body.Authorities, body.Authorities[0])
@@ -33,7 +38,7 @@ func loseRounds(t *testing.T, voters, lost int) tightMesh {
 	m := tightMesh{worldOf(t, sim.Options{Body: body}), map[manifest.AuthorityID]time.Duration{}}
 	m.delayLinks(200 * time.Millisecond)
 	for _, h := range m.Hosts {
-		h.Saturated, h.Overload = true, time.Millisecond
+		h.Saturated, h.Overload = true, overload
 	}
 	m.openAll(3)
 	bad := m.slot() + 1
@@ -57,15 +62,25 @@ func (m tightMesh) openAll(periods int) {
 }
 
 func TestCloserOfATightMeshLetsTheOpenRoundsEndFirst(t *testing.T) {
-	closeBesideOpenRounds(t, 4)
+	closeBesideOpenRounds(t, time.Millisecond, 4)
 }
 
 func TestCloserOfATightMeshLetsTheOpenRoundsEndFirstAmongFive(t *testing.T) {
-	closeBesideOpenRounds(t, 5)
+	closeBesideOpenRounds(t, time.Millisecond, 5)
 }
 
-func closeBesideOpenRounds(t *testing.T, voters int) {
-	m := loseRounds(t, voters, 1)
+func TestCloserOfATightMeshLetsTheOpenRoundsEndFirstThoughItsTimersArePunctual(t *testing.T) {
+	tooltest.Slow(t)
+	for _, voters := range []int{4, 5} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			tooltest.ExpectFailure(t, "RV5", "it began after")
+			closeBesideOpenRounds(t, 0, voters)
+		})
+	}
+}
+
+func closeBesideOpenRounds(t *testing.T, overload time.Duration, voters int) {
+	m := loseRoundsUnder(t, overload, voters, 1)
 	if m.openAll(2); m.began[0] < period*6/10 || m.began[0] > period {
 		t.Errorf("it began after %v", m.began[0])
 	}
