@@ -28,7 +28,7 @@ func (n *night) judgeCommand(b *nightBreaker, trip bool, o *verify.Outcome) nigh
 	}
 	if b.open != trip {
 		n.judgeUndoing(b, trip, by, o)
-		n.judgeAmount(trip, by)
+		n.judgeAmount(b, trip, by)
 	}
 	if b.open && !trip {
 		n.judgeClose(b, by)
@@ -66,7 +66,7 @@ func (n *night) judgeUndoing(b *nightBreaker, trip bool, by nightHand, o *verify
 		n.wrong("A: a resume switches", b)
 	case by != handOrder && !trip && b.by == handOrder && !b.spared && b.moved.After(n.order.began) && n.offByOrder() <= n.order.mw():
 		n.wrong("A: a restore undoes an order", b)
-	case by == handRestore && trip && b.by != handSag:
+	case by == handRestore && trip && !b.reserving:
 		n.wrong("A: a restore opens what no sag has closed", b)
 	}
 }
@@ -98,12 +98,11 @@ func (n *night) judgeClose(b *nightBreaker, by nightHand) {
 }
 
 // judgeAmount is C: an order trips only if too little is off, or if a close then follows.
-func (n *night) judgeAmount(trip bool, by nightHand) {
+func (n *night) judgeAmount(b *nightBreaker, trip bool, by nightHand) {
 	switch {
-	case by != handOrder:
-	case trip && n.offByOrder() >= n.order.mw():
+	case trip && by == handOrder && n.offByOrder() >= n.order.mw():
 		n.surplusTrips = append(n.surplusTrips, time.Now())
-	case !trip:
+	case !trip && b.by == handOrder:
 		n.order.closes++
 		n.surplusTrips = n.surplusTrips[min(1, len(n.surplusTrips)):]
 	}

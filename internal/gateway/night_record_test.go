@@ -51,6 +51,8 @@ type breakerRecord struct {
 	// heldByName and heldByHand are when `qmesh open` and a shed by hand have taken hold of it, or zero.
 	heldByName, heldByHand time.Time
 	spared                 bool
+	// reserving is set while a sag has it as a reserve, whatever orders do to it meanwhile. rested is set if that has ended since it opened.
+	reserving, rested bool
 	// closedByPerson is when one last did. lockedWhileOff is when a lockout was last in sight since it opened.
 	closedByPerson, lockedWhileOff time.Time
 	// lastClose is the tally of its last close, and reserved when that was a reserve's.
@@ -129,6 +131,9 @@ func (n *night) recordQuestion(o *verify.Outcome) {
 	switch by := handOf(o); {
 	case by == handSag && (sheds || o.Winner == "connect"):
 		n.shed = time.Now()
+	case by == handRestore && string(o.Body) == "release" && o.Winner == "restore":
+		tie := n.breakers[nightTie]
+		tie.rested = tie.open
 	case by == handUnshed && o.Winner == "restore":
 		n.ordered = time.Now()
 		for _, b := range n.breakers {
@@ -171,10 +176,13 @@ func (n *night) recordHertz() {
 // recordMove comes before the breaker's last mover is forgotten.
 func (n *night) recordMove(b *nightBreaker, open bool, by nightHand) {
 	b.lockedWhileOff, b.due, b.wanted = time.Time{}, time.Time{}, time.Time{}
+	if by != handOrder {
+		b.reserving, b.closedByPerson = !open && by == handSag, time.Time{} // A person's move stands until a person or a sag changes it.
+	}
 	if open {
 		return
 	}
-	b.heldByName, b.heldByHand = time.Time{}, time.Time{}
+	b.heldByName, b.heldByHand, b.rested = time.Time{}, time.Time{}, false
 	if by == handCrew || by == handName {
 		b.closedByPerson = time.Now()
 	}
@@ -183,7 +191,11 @@ func (n *night) recordMove(b *nightBreaker, open bool, by nightHand) {
 	}
 }
 
-// offByOrder returns the load that orders' steps have off, less what a person has since taken hold of.
+// shedByOrder reports whether a step has it off. One that a person has since taken hold of, or a reserve that is back at rest, may count either way.
+func (b *nightBreaker) shedByOrder() bool {
+	return b.open && b.by == handOrder && b.heldByName.IsZero() && !b.rested
+}
+
 func (n *night) offByOrder() float64 {
-	return nightFeederMW * float64(len(n.breakersThat(func(b *nightBreaker) bool { return b.open && b.by == handOrder && b.heldByName.IsZero() })))
+	return nightFeederMW * float64(len(n.breakersThat((*nightBreaker).shedByOrder)))
 }

@@ -77,7 +77,8 @@ func (n *night) judgeDone(b *nightBreaker, open bool) {
 	case b.open != open && time.Since(b.moved) > second:
 		n.wrong("E: status 0, and the breaker stands otherwise", b)
 	case !open && !b.open:
-		b.by, b.closedByPerson, b.heldByName, b.heldByHand = handName, time.Now(), time.Time{}, time.Time{}
+		n.recordMove(b, false, handName)
+		b.by = handName
 	}
 }
 
@@ -148,7 +149,7 @@ func (n *night) forgotten() (off []*nightBreaker) {
 	n.with(func() {
 		off = n.breakersThat(func(b *nightBreaker) bool {
 			byMesh := b.by == handOrder || b.by == handSag || b.by == handShed
-			held := !b.heldByName.IsZero() || !b.heldByHand.IsZero() || b.moved.Before(n.resumed)
+			held := !b.heldByName.IsZero() || !b.heldByHand.IsZero() || b.moved.Before(n.resumed) || b.rested
 			return b.open && byMesh && !held && !n.onScreens(b)
 		})
 	})
@@ -192,6 +193,7 @@ func (n *night) orderAtDawn() {
 				include = append(include, n.newest().Feeders[b.row].Name)
 			}
 		}
+		n.breakers[nightTie].rested = true
 	}, "SCADA puts all breakers as by day")
 	time.Sleep(15 * second)
 	err := n.give(n.centres[1], &qmeshv1.OrderRequest{Mw: new(mw), RotateS: rotation, StageS: nightStageSeconds, Include: include})
