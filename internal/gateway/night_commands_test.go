@@ -109,9 +109,10 @@ func (n *night) judgeAmount(b *nightBreaker, trip bool, by nightHand) {
 }
 
 // judgeSurplus gives up on a trip's close. The desk can plan only by what has reached it, and a close waits for any fault or sag that comes after the trip.
+// A sag lasts while its shed is in force, and until its restore.
 func (n *night) judgeSurplus() {
 	const known, follows = 3 * second, 15 * second
-	for len(n.surplusTrips) > 0 && time.Since(n.surplusTrips[0]) > follows {
+	for len(n.surplusTrips) > 0 && time.Since(n.surplusTrips[0]) > follows && time.Since(n.shed) > validFor+follows {
 		if n.faults == 0 && n.disturbed.Before(n.surplusTrips[0].Add(-known)) {
 			n.wrong("C: a trip with enough off, and no close follows", n.offByOrder())
 		}
