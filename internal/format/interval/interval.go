@@ -38,7 +38,7 @@ func (s Span) Hull(other Span) Span {
 // ReadSpan reads one span of what Set.Put wrote.
 func ReadSpan(r *wire.Reader) Span { return Span{r.Uint(), r.Uint() + 1} }
 
-// Set is an exact set of numbers, as spans in rising order that do not touch. Its methods return new sets.
+// Set is an exact set of numbers, as spans in rising order that do not touch. But for Add and Remove, its methods return new sets.
 type Set []Span
 
 // Has reports whether n is in the set.
@@ -117,11 +117,14 @@ func (s Set) Without(hole Span) (rest Set) {
 
 // Minus returns the set less another.
 func (s Set) Minus(other Set) Set {
-	s = s.With()
-	for _, hole := range other {
-		s = s.Without(hole)
+	holes, rest := other.With(), Set(nil)
+	for _, span := range s.With() {
+		for hole := range holes.Parts(span) {
+			rest, span.From = append(rest, Span{span.From, hole.From}), hole.Below
+		}
+		rest = append(rest, span)
 	}
-	return s
+	return rest.With()
 }
 
 // Within returns the part of the set that lies in another.

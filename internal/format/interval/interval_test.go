@@ -2,6 +2,7 @@ package interval_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
@@ -27,6 +28,34 @@ func TestSetsAgreeWithBits(t *testing.T) {
 					t.Fatalf("from %v and %v came %v, want %b", a, b, got, want)
 				}
 			}
+		}
+	}
+}
+
+func TestSetThatGrowsInPlaceAgreesWithAMap(t *testing.T) {
+	random, has := rand.New(rand.NewPCG(1, 2)), map[uint64]bool{}
+	var set interval.Set
+	for range 2000 {
+		n := 1 + random.Uint64N(30)
+		if has[n] = random.IntN(2) == 0; has[n] {
+			set.Add(n)
+		} else {
+			set.Remove(n)
+		}
+		span := interval.Span{From: random.Uint64N(32), Below: random.Uint64N(33)}
+		var want []uint64
+		last := uint64(0)
+		for n := range span.Below {
+			if has[n] {
+				last = n
+			}
+			if has[n] && span.Has(n) {
+				want = append(want, n)
+			}
+		}
+		if got := slices.Collect(set.Numbers(span)); !slices.Equal(got, want) || !slices.Equal(set, set.With()) ||
+			set.Count(span) != uint64(len(want)) || set.First(span) != append(want, span.Below)[0] || set.Last(span.Below) != last {
+			t.Fatalf("%v has %v in %v, want %v", set, got, span, want)
 		}
 	}
 }

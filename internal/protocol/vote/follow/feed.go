@@ -156,7 +156,7 @@ func (f *Feed) missedResults(who *Follower) (results []*round.Result) {
 func (f *Feed) replay(p *place, visit func(*round.Result) bool) {
 	for slot := p.searchFrom(); ; slot++ {
 		slot, _ = p.delivered(slot)
-		known := f.rounds.Known(p.authority, slot, 1)
+		known := f.rounds.Next(p.authority, slot, f.noticesFrom(p))
 		if read := f.fetcher.from(p.authority, slot); len(read) > 0 && (len(known) == 0 || read[0].Slot <= known[0].Slot) {
 			known = read
 		}
@@ -168,6 +168,14 @@ func (f *Feed) replay(p *place, visit func(*round.Result) bool) {
 			return
 		}
 	}
+}
+
+// noticesFrom returns the first slot of which a place may lack a notice. An outage may bring only one of the two kinds, so the other's
+// mark alone would have the whole backlog read at each poll. Rounds that run together can end in any order.
+func (f *Feed) noticesFrom(p *place) uint64 {
+	a := &f.env.Manifest().Authorities[p.authority]
+	newest, together := max(p.nextOverdue, p.nextGivenUp), uint64(a.Deadline/a.Period)+2
+	return max(min(p.nextOverdue, p.nextGivenUp), newest-min(newest, together))
 }
 
 func (f *Feed) take(p *place, r *round.Result, news bool) bool {
@@ -192,7 +200,7 @@ func (f *Feed) takeMotion(p *place, slot uint64) bool {
 	})
 }
 
-// holds reports whether all of an authority's outcomes come to this host unasked.
+// holds reports whether all of an authority's outcomes come to this host unasked. Rounds are repeated for voters only, so a standby may miss any.
 func (f *Feed) holds(id manifest.AuthorityID) bool {
 	m, self := f.env.Manifest(), f.env.Self
 	if !f.rounds.Follows(id) {
@@ -205,7 +213,7 @@ func (f *Feed) holds(id manifest.AuthorityID) bool {
 		}
 		m = last.Manifest
 	}
-	return m.VotesIn(self, id) || slices.Contains(m.Authorities[id].Openers, self)
+	return m.VotesIn(self, id)
 }
 
 // fetches reports whether a place's slots are read through the mesh. Those of one that was left always are, so that it is soon settled to its end.

@@ -18,11 +18,33 @@ const maxAwaited = 64
 // An opener that was long cut off holds thousands that have expired, and each poll asks, so it looks only at the newest.
 func (l *Log) ownAwaited() (slots []uint64) {
 	for slot, looked := l.lastOpen(endOfTime), 0; slot > 0 && len(slots) < maxAwaited && looked < 4*maxAwaited; slot, looked = l.lastOpen(slot), looked+1 {
-		if result, _ := l.Held(slot); l.env.Wall().Before(result.Expires) {
+		if l.env.Wall().Before(l.expiryOf(slot)) {
 			slots = append(slots, slot)
 		}
 	}
 	return slots
+}
+
+// expiries holds those of overdue rounds until a time, so that polls and surveys do not read each round again.
+type expiries struct {
+	bySlot map[uint64]time.Time
+	until  time.Duration
+}
+
+func (l *Log) expiryOf(slot uint64) time.Time {
+	const keptFor = 10 * time.Second
+	e := &l.expiries
+	if l.env.Now() >= e.until {
+		*e = expiries{map[uint64]time.Time{}, l.env.Now() + keptFor}
+	}
+	if expires, known := e.bySlot[slot]; known {
+		return expires
+	}
+	result, _ := l.Held(slot)
+	if l.env.Wall().After(result.Deadline.Add(keptFor)) { // A rival's round may take its place until then.
+		e.bySlot[slot] = result.Expires
+	}
+	return result.Expires
 }
 
 // Awaited returns the slots with a round that has not expired, and has no outcome here. Those that this host knows

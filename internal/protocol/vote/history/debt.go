@@ -21,7 +21,7 @@ type debt struct {
 	comparison  *comparison
 	// This host has listed the rounds below sealedBelow for a later term, and follows only those. A restart keeps it out of such slots too.
 	sealedBelow    uint64
-	openWhenSealed []uint64
+	openWhenSealed Spans
 	// awaited is set while this host's start waits for the recent outcomes, and joining while it copies what it missed when it was no voter.
 	awaited, joining bool
 	// copiedIn is the slot in which a comparison last gave it the ids.
@@ -46,9 +46,7 @@ func (l *Log) owe() {
 		if stored, ok := l.state(rowGap); ok {
 			d.since = min(d.since, stored)
 		}
-		if open := l.openSlots(Span{From: 0, Below: d.since}); len(open) > 0 { // An old disk may lack their locks.
-			d.since = open[len(open)-1]
-		}
+		d.since = l.openSlots().First(Span{Below: d.since}) // An old disk may lack their locks.
 		if !d.intact {
 			d.since = 0
 			l.setState(rowNewIn, l.newIn())
@@ -234,7 +232,7 @@ func (l *Log) seal() uint64 {
 	}
 	start, _ := l.judge.Start(l.id, l.judge.TermAt(l.id, l.present()))
 	if d := &l.debt; start > d.sealedBelow {
-		d.sealedBelow, d.openWhenSealed = start, l.openSlots(Span{From: 0, Below: start})
+		d.sealedBelow, d.openWhenSealed = start, l.openSlots().Within(Span{Below: start})
 	}
 	return start
 }
@@ -243,7 +241,7 @@ func (l *Log) seal() uint64 {
 func (l *Log) Listed(slot uint64) bool { return slot < l.debt.sealedBelow }
 
 func (d *debt) sealed(slot uint64) bool {
-	return slot < d.sealedBelow && !slices.Contains(d.openWhenSealed, slot)
+	return slot < d.sealedBelow && !d.openWhenSealed.Has(slot)
 }
 
 // NeverCompared reports whether there may be rounds that this host has never held: it is still copying those of a lost disk, of terms without it, or from before an override.

@@ -24,12 +24,22 @@ func (l *Log) archived() Spans {
 // reopens reports whether a mark excepts a slot that is archived already.
 func (l *Log) reopens(m *Mark) bool { return len(m.Except.Within(l.archived()...)) > 0 }
 
-// closable returns this host's slots that have no outcome, and may yet get one or may have had one.
-func (l *Log) closable() Spans {
-	return spansOf(slices.DeleteFunc(l.openSlots(Span{From: 0, Below: endOfTime}), func(slot uint64) bool {
-		severalIDs := slot >= l.rememberedFrom() && len(l.rounds.IDs(slot)) > 1 // A pruned slot keeps only one.
-		return l.Stranded(slot) && !l.mayBeSaved(slot) && !severalIDs && l.debt.comparison == nil
-	})).With(l.locked()...)
+// closable returns this host's slots of a span that have no outcome, and may yet get one or may have had one.
+func (l *Log) closable(within Span) Spans {
+	spans := l.locked().Within(within)
+	for run := range l.openSlots().Parts(within) {
+		if l.debt.comparison != nil || !l.Stranded(run.From) && !l.Stranded(run.Below-1) {
+			spans = append(spans, run)
+			continue
+		}
+		for slot := run.From; slot < run.Below; slot++ {
+			// A pruned slot keeps only one id.
+			if !l.Stranded(slot) || l.mayBeSaved(slot) || slot >= l.rememberedFrom() && len(l.rounds.IDs(slot)) > 1 {
+				spans = append(spans, Span{From: slot, Below: slot + 1})
+			}
+		}
+	}
+	return spans.With()
 }
 
 // unvouched returns the slots below a given one of which this host has no reason to say that they are archived.
@@ -41,7 +51,7 @@ func (l *Log) unvouched(below uint64) Spans {
 			byArchivers = byArchivers.Within(m.receipts[archiver].covers...)
 		}
 	}
-	vouched := byArchivers.With(Span{From: 0, Below: max(m.shown, m.dropped)}).Minus(l.closable())
+	vouched := byArchivers.With(Span{From: 0, Below: max(m.shown, m.dropped)}).Minus(l.closable(Span{Below: below}))
 	return Spans{{From: 0, Below: below}}.Minus(vouched).Minus(l.archived())
 }
 
@@ -55,7 +65,7 @@ type receipt struct {
 func (l *Log) newMark(term, below uint64, asArchiver bool) *Mark {
 	except := l.unvouched(below)
 	if asArchiver {
-		except = l.unsettled().With(l.closable()...).Within(Span{From: 0, Below: below}).Minus(l.archived())
+		except = l.unsettled().With(l.closable(Span{Below: below})...).Within(Span{From: 0, Below: below}).Minus(l.archived())
 	}
 	if len(except) > maxExceptions {
 		below, except = except[maxExceptions].From, except[:maxExceptions]
@@ -68,9 +78,9 @@ func (l *Log) newMark(term, below uint64, asArchiver bool) *Mark {
 // forgetArchived drops the open slots that have been archived, and returns the oldest, or 0.
 func (l *Log) forgetArchived() (oldest uint64) {
 	for _, span := range slices.Backward(l.archived()) {
-		if open := l.openSlots(span); len(open) > 0 {
-			oldest = open[len(open)-1]
-			for _, slot := range open {
+		if open := slices.Collect(l.openSlots().Numbers(span)); len(open) > 0 {
+			oldest = open[0]
+			for _, slot := range slices.Backward(open) {
 				l.keepLockedID(slot)
 			}
 			l.rounds.Forget(span)

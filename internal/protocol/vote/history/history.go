@@ -21,8 +21,8 @@ const startWait = 1500 * time.Millisecond
 
 // Rounds is all that history needs from the agreement on one authority's slots.
 type Rounds interface {
-	// LastOpen returns the highest slot below the given one that has a round and no outcome, or 0.
-	LastOpen(below uint64) uint64
+	// OpenSlots returns the slots that have a round and no outcome. The set is the agreement's own, and changes with them.
+	OpenSlots() Spans
 	// Open returns such a slot's round and what to say of it, or nil.
 	Open(slot uint64) (*tally.Value, Result)
 	// IDs returns those of all the motions that this host has heard of in such a slot.
@@ -194,6 +194,7 @@ type Log struct {
 	heardAwaited map[uint64]time.Duration
 	// wereAwaited holds the last rounds that have ended here after their deadlines.
 	wereAwaited []awaitedUntil
+	expiries    expiries
 	// emptyAsOf is when the voters were last asked whether any of empty has failed since.
 	emptyAsOf time.Duration
 	late      lateRuns
@@ -257,7 +258,7 @@ func (l *Log) CatchingUp() bool {
 
 // LacksRounds is CatchingUp, but for the outcomes of slots that this host knows to be open. It asks for those again and again.
 func (l *Log) LacksRounds() bool {
-	return l.owes() || slices.ContainsFunc(l.missed(), func(span Span) bool { return uint64(len(l.openSlots(span))) < span.Below-span.From })
+	return l.owes() || slices.ContainsFunc(l.missed(), func(span Span) bool { return l.openSlots().Count(span) < span.Below-span.From })
 }
 
 func (l *Log) owes() bool {

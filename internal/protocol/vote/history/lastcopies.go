@@ -169,7 +169,7 @@ func (l *Log) holdings() holdings {
 	if !l.spec().Retired {
 		h.term = l.judge.TermAt(l.id, l.present())
 	}
-	for _, span := range l.locked().With(spansOf(l.openSlots(Span{Below: endOfTime}))...) {
+	for _, span := range l.locked().With(l.openSlots()...) {
 		if !l.Stranded(span.From) {
 			h.undecided = min(h.undecided, span.From)
 		}

@@ -39,13 +39,14 @@ func (l *Log) noteLock(round *OpenRound) {
 
 // seekLock asks a voter of an ended term about its slots that are open here. Closers may have locked a tally since this host compared them.
 func (l *Log) seekLock() {
-	slots := slices.DeleteFunc(l.openSlots(Span{From: 0, Below: l.debt.start}), l.locked().Has)
+	ended := Span{Below: l.debt.start}
+	slots := l.openSlots().Within(ended).Minus(l.locked())
 	if len(slots) == 0 {
 		return
 	}
-	slot := slots[l.env.Rand.IntN(len(slots))]
+	slot := l.drawOpen(slots, ended)
 	if voters := l.holders(slot, true); len(voters) > 0 {
-		l.copyPage(asking{to: voters[l.env.Rand.IntN(len(voters))]}, Span{From: slots[len(slots)-1], Below: slot + 1}, pageStyle{}, func(*page) {})
+		l.copyPage(asking{to: voters[l.env.Rand.IntN(len(voters))]}, Span{From: slots[0].From, Below: slot + 1}, pageStyle{}, func(*page) {})
 	}
 }
 

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"slices"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -24,7 +22,7 @@ func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
 		if oldest == 0 && l.Stranded(l.present()) && l.holdsAll() { // No quorum will ever answer.
 			oldest = endOfTime
 		}
-		open := slices.Min(append(l.openSlots(Span{From: l.archivedBelow(), Below: endOfTime}), endOfTime)) // It may yet get an outcome.
+		open := l.openSlots().First(Span{From: l.archivedBelow(), Below: endOfTime}) // It may yet get an outcome.
 		extent := Extent{min(oldest, own, open, ended), l.archivedBelow()}
 		if own < extent.ArchivedBelow && l.startsHistory(own) {
 			extent.ArchivedBelow = 0

@@ -206,11 +206,9 @@ func (l *Log) pledge(asked Span, allUp bool) {
 	}
 	// A voter that is up and holds a lock soon has closers call the others about it.
 	if now >= absenteeWait || (allUp && now >= 2*l.spec().Deadline) {
-		doubtful := p.unnoted.Within(next.pledged...)
-		for _, slot := range l.openSlots(Span{From: 0, Below: endOfTime}) {
-			doubtful = doubtful.Without(Span{From: slot, Below: slot + 1})
+		if doubtful := p.unnoted.Within(next.pledged...); len(doubtful) > 0 {
+			next.renounced = next.renounced.With(doubtful.Minus(l.openSlots())...)
 		}
-		next.renounced = next.renounced.With(doubtful...)
 	}
 	if next.equal(p.promises) || max(len(next.pledged), len(next.renounced)) > interval.MaxSpans {
 		return
@@ -222,7 +220,7 @@ func (l *Log) pledge(asked Span, allUp bool) {
 
 func (l *Log) used(s survey) (offsets wire.Bits) {
 	span := Span{From: s.From, Below: s.From + uint64(s.Count)}
-	for _, slot := range slices.Concat(l.decided(span, MaxSpan), l.openSlots(span)) {
+	for _, slot := range slices.AppendSeq(l.decided(span, MaxSpan), l.openSlots().Numbers(span)) {
 		offsets.Add(int(slot - s.From))
 	}
 	return offsets
@@ -253,7 +251,8 @@ func (l *Log) report(s survey) *Report {
 		}
 	}
 	if caughtUp {
-		report.Oldest = min(append(l.closable().Within(Span{From: l.floor(), Below: endOfTime}), Span{From: endOfTime})[0].From, l.oldest())
+		before := Span{From: l.floor(), Below: l.oldest()}
+		report.Oldest = l.closable(before).First(before)
 	}
 	return report
 }
@@ -269,11 +268,11 @@ const closersFirst = 10 * time.Second
 // forgetIfEmpty drops one of this host's long overdue slots, if a quorum has pledged it. No closer could save a tally there,
 // and if this host holds a lock that the others have renounced, none could fail it either.
 func (l *Log) forgetIfEmpty() {
-	slots := l.openSlots(Span{From: 0, Below: l.spec().SlotAt(l.env.Wall().Add(-checkEvery - l.spec().Deadline))})
-	if len(slots) == 0 || l.env.Now() < l.closingUntil {
+	old := Span{Below: l.spec().SlotAt(l.env.Wall().Add(-checkEvery - l.spec().Deadline))}
+	if l.lastOpen(old.Below) == 0 || l.env.Now() < l.closingUntil {
 		return
 	}
-	k := l.newLookup(slots[l.env.Rand.IntN(len(slots))], 1)
+	k := l.newLookup(l.drawOpen(l.openSlots(), old), 1)
 	k.unknown.Add(0)
 	k.enough = func() bool { return k.vouched(0) }
 	_ = k.run(func() { // If too many reads are waiting, the next check tries again.

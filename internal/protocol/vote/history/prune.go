@@ -46,8 +46,7 @@ type pruner struct {
 // They end before the first tally that is in force, since an actuator that starts must still find it.
 func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
 	l := h.Log(id)
-	open := func(r Result) bool { return r.Record == nil }
-	held := slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{From: 0, Below: endOfTime}))), open)
+	held := slices.DeleteFunc(l.Results(l.marks.shown, endOfTime, limit), func(r Result) bool { return r.Record == nil })
 	for _, r := range held {
 		l.noteBefore(r.Record) // An earlier release may have stored it.
 	}

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -139,16 +138,27 @@ func (l *Log) Held(slot uint64) (Result, bool) {
 
 // Known returns, in order, up to limit of the slots from a given one on that this
 // host holds as saved, failed or overdue. It does not ask the mesh.
-func (h *History) Known(id manifest.AuthorityID, from uint64, limit int) (results []Result) {
-	l, span := h.Log(id), Span{From: from, Below: endOfTime}
-	slots := l.decided(span, limit)
-	if limit > 0 && len(slots) == limit {
-		span.Below = slots[limit-1]
+func (h *History) Known(id manifest.AuthorityID, from uint64, limit int) []Result {
+	return h.Log(id).Results(from, from, limit)
+}
+
+// Results is Known, but leaves out the slots before openFrom that have no outcome.
+func (l *Log) Results(from, openFrom uint64, limit int) (results []Result) {
+	decided := l.decided(Span{From: from, Below: endOfTime}, limit)
+	open := Span{From: max(from, openFrom), Below: endOfTime}
+	if limit > 0 && len(decided) == limit {
+		open.Below = decided[limit-1]
 	}
-	slots = append(slots, l.openSlots(span)...)
-	slices.Sort(slots)
-	for i := 0; i < len(slots) && len(results) < limit; i++ {
-		if result, ok := l.Held(slots[i]); ok && result.State != InProgress {
+	for len(results) < limit {
+		slot := l.openSlots().First(open)
+		switch {
+		case len(decided) > 0 && decided[0] <= slot:
+			slot, decided = decided[0], decided[1:]
+		case slot == open.Below:
+			return results
+		}
+		open.From = max(open.From, slot+1)
+		if result, ok := l.Held(slot); ok && result.State != InProgress {
 			results = append(results, result)
 		}
 	}

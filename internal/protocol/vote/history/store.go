@@ -81,19 +81,30 @@ func (l *Log) Previous(slot uint64) uint64 {
 	return max(l.LastUsed(slot), l.lostTally(slot), max(min(l.ArchivedBelow(), slot), 1)-1)
 }
 
-func (l *Log) lastOpen(below uint64) uint64 {
+func (l *Log) lastOpen(below uint64) uint64 { return l.openSlots().Last(below) }
+
+// openSlots returns the slots that have a round and no outcome. They may be a day's, so callers look at no more than they need, and keep only a copy.
+func (l *Log) openSlots() Spans {
 	if l.rounds == nil {
-		return 0
+		return nil
 	}
-	return l.rounds.LastOpen(below)
+	return l.rounds.OpenSlots()
 }
 
-// openSlots returns the slots of a span that have a round and no outcome, newest first.
-func (l *Log) openSlots(span Span) (slots []uint64) {
-	for slot := l.lastOpen(span.Below); slot >= max(span.From, 1); slot = l.lastOpen(slot) {
-		slots = append(slots, slot)
+// drawOpen returns one of the open slots of a span, or 0.
+func (l *Log) drawOpen(open Spans, span Span) uint64 {
+	count := open.Count(span)
+	if count == 0 {
+		return 0
 	}
-	return slots
+	place := count - 1 - uint64(l.env.Rand.IntN(int(count)))
+	for part := range open.Parts(span) {
+		if part.Has(part.From + place) {
+			return part.From + place
+		}
+		place -= part.Below - part.From
+	}
+	return 0
 }
 
 // state returns the number in one of the authority's rows of stateTable.

@@ -9,6 +9,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
+// maxBeyond is how far past the slots of a challenge a voter looks into open rounds. A later one counts as a possible tally.
+const maxBeyond = tally.MaxChallenged
+
 // Challenge puts an agent's challenge to the voters. If it returns nil, it calls done once, later, with their signed answers:
 // when more could change nothing, or when it has a quorum's and patience has passed, or else after lookupWait.
 func (h *History) Challenge(c tally.Challenge, patience time.Duration, done func(testimonies [][]byte)) error {
@@ -91,7 +94,11 @@ func (l *Log) testify(c tally.Challenge) tally.Testimony {
 	for _, slot := range l.decided(span, c.Count+1) {
 		possible(slot)
 	}
-	for _, slot := range l.openSlots(span) {
+	for slot := range l.openSlots().Numbers(span) {
+		if slot >= named+maxBeyond { // A backlog is not worth reading for one bit.
+			possible(slot)
+			break
+		}
 		// Only a term's own voters keep its locks.
 		if round := l.rounds.Share(slot); round == nil || round.Slot.Term != t.Term || (round.Lock != nil && round.Saved()) {
 			possible(slot)

@@ -11,7 +11,7 @@ import (
 // openSlots shows history an authority's slots that have no outcome. It implements history.Rounds.
 type openSlots struct{ a *authority }
 
-func (o openSlots) LastOpen(below uint64) uint64 { return o.a.lastPending(o.a.id, below) }
+func (o openSlots) OpenSlots() history.Spans { return *o.a.pendingSlots(o.a.id) }
 
 // state returns a slot's state from memory or from disk, or nil.
 func (o openSlots) state(number uint64) *pending {
@@ -86,7 +86,7 @@ func (o openSlots) GoesOn(slot tally.Slot) bool {
 func (o openSlots) SoundFrom() uint64 { return o.a.vouchedFrom() }
 
 func (o openSlots) Forget(slots history.Span) {
-	for number := o.LastOpen(slots.Below); number >= max(slots.From, 1); number = o.LastOpen(number) {
+	for number := o.OpenSlots().Last(slots.Below); number >= max(slots.From, 1); number = o.OpenSlots().Last(number) {
 		cause := &tally.Value{Slot: tally.Slot{Number: number}, Motion: &tally.Motion{}} // The row may be damaged.
 		if state := o.state(number); state != nil {
 			cause = &state.cause

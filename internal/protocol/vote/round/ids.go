@@ -30,6 +30,7 @@ func (a *authority) forgetPending(cause *tally.Value) {
 	}
 	row := core.RowKey(a.id, cause.Slot.Number)
 	a.env.Disk.Delete(pendingTable, row)
+	a.pendingSlots(a.id).Remove(cause.Slot.Number)
 	if a.env.Disk.Get(keptTable, row) != nil {
 		a.env.Disk.Delete(keptTable, row)
 	}

@@ -17,6 +17,11 @@ func (s *Service) Known(id manifest.AuthorityID, from uint64, limit int) []Resul
 	return s.hedgeAll(s.History.Known(id, from, limit))
 }
 
+// Next returns the first result from a slot on, hedged. Before noticesFrom it looks only at outcomes.
+func (s *Service) Next(id manifest.AuthorityID, from, noticesFrom uint64) []Result {
+	return s.hedgeAll(s.History.Log(id).Results(from, noticesFrom, 1))
+}
+
 // Latest is History.Latest, hedged.
 func (s *Service) Latest(id manifest.AuthorityID, limit int) []Result {
 	return s.hedgeAll(s.History.Latest(id, limit))

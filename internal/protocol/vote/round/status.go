@@ -6,6 +6,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
@@ -55,12 +56,23 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 	if last := status.Last; status.HandingOver {
 		status.Unconfirmed = !(tally.Word{Slot: agreement.Slot, Members: agreement.Everyone()}).Stands(s.env.Chain) || (last != nil && last.State == Saved && !s.Terms.Confirmed(last.Record))
 	}
-	for _, sl := range a.slots {
-		if sl.closing.left && sl.Slot.Number <= a.currentSlot() && !s.Terms.Of(id).CannotJudgeYet(sl.Slot.Number) {
-			status.Overdue++
+	status.Overdue = a.countOverdue()
+	return status, true
+}
+
+// countOverdue counts the slots that wait on disk too.
+func (a *authority) countOverdue() (count int) {
+	begun, stored := history.Span{Below: a.currentSlot() + 1}, *a.pendingSlots(a.id)
+	count = int(stored.Count(begun))
+	for number, sl := range a.slots {
+		if begun.Has(number) && stored.Has(number) {
+			count--
+		}
+		if begun.Has(number) && sl.closing.left && !a.terms.CannotJudgeYet(number) {
+			count++
 		}
 	}
-	return status, true
+	return count
 }
 
 // Running reports whether this host knows of a round of an authority that has neither an outcome nor passed its deadline.

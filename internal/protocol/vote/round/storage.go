@@ -28,8 +28,20 @@ const endOfTime = math.MaxUint64
 
 // lastPending returns an authority's highest slot below the given one that has a round and no outcome, or 0.
 func (s *Service) lastPending(id manifest.AuthorityID, below uint64) uint64 {
-	number, _, _ := s.env.LastRow(pendingTable, id, below)
-	return number
+	return s.pendingSlots(id).Last(below)
+}
+
+// pendingSlots returns an authority's keys in pendingTable. An outage can leave a day's, and each read asks, so they are listed only once.
+func (s *Service) pendingSlots(id manifest.AuthorityID) *history.Spans {
+	if s.pendingKeys[id] == nil {
+		slots := new(history.Spans)
+		s.env.ScanRows(pendingTable, id, 1, func(number uint64, _ []byte) bool {
+			slots.Add(number)
+			return true
+		})
+		s.pendingKeys[id] = slots
+	}
+	return s.pendingKeys[id]
 }
 
 // pending is an entry of pendingTable: all of a slot that must outlive the process.
