@@ -49,6 +49,9 @@ func (m *Matcher) Ask(peer core.HostID, wait time.Duration, send func(id uint64)
 	return true
 }
 
+// Roomy reports whether less than half of the room for requests is taken.
+func (m *Matcher) Roomy() bool { return len(m.pending) < MaxPending/2 }
+
 // Answer cuts an answer into packets that begin with the byte kind. They must take one path, so that they arrive in order.
 func Answer(kind byte, id uint64, answer []byte) (packets [][]byte) {
 	for offset := 0; offset == 0 || offset < len(answer); offset += MaxPart {

@@ -12,9 +12,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
 )
 
 const (
+	// answerWait is how long an answer may take, beyond what its path's declared lines add.
 	answerWait = 3 * time.Second
 	// replayCost is about what checking one block takes.
 	replayCost = 200 * time.Microsecond
@@ -47,8 +49,8 @@ func (r *refusal) passed(incarnation core.Incarnation, height uint64) bool {
 }
 
 // ask sends a question, made for a new ID, and reports whether done will be called.
-func (w *Witness) ask(path core.Path, question func(id uint64) []byte, done func(answer []byte, ok bool)) bool {
-	return len(path) > 1 && w.requests.Ask(path[len(path)-1], answerWait, func(id uint64) bool { return w.send(path, question(id)) }, done)
+func (w *Witness) ask(path core.Path, wait time.Duration, question func(id uint64) []byte, done func(answer []byte, ok bool)) bool {
+	return len(path) > 1 && w.requests.Ask(path[len(path)-1], wait, func(id uint64) bool { return w.send(path, question(id)) }, done)
 }
 
 // challenge asks the host at the end of a path for blocks, and replays them. It calls shown with each one's header.
@@ -74,7 +76,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*block.Heade
 			}
 		}
 	}
-	if state.asked < maxAsked && w.ask(path, question, func(answer []byte, ok bool) {
+	if state.asked < maxAsked && w.ask(path, answerWait+w.env.Manifest().Way(path).Trip, question, func(answer []byte, ok bool) {
 		if !ok {
 			w.cost.Unanswered++
 			w.noteAnswer(state, path, &c, false)
@@ -197,6 +199,21 @@ func (w *Witness) Suspects() []core.HostID {
 	})
 }
 
+// fitFetch returns the size of a fetch whose page holds a path's thinnest line for pageTime at most, and how long that may take to come.
+func fitFetch(m *manifest.Manifest, path core.Path) (size int, wait time.Duration) {
+	const pageTime, leastFetch = 2 * time.Second, 256
+	way := m.Way(path)
+	for size = fetchSize; size > leastFetch && way.Carry(pageFor(size)) > pageTime; {
+		size /= 2
+	}
+	wait = answerWait + way.Carry(pageFor(size))
+	for i := 1; i < len(path); i++ { // Each relay waits for the whole fetch, and for a whole part of the page.
+		line := m.Line(path[i-1], path[i])
+		wait += line.Time(size) + line.Time(request.MaxPart)
+	}
+	return size, wait
+}
+
 // Fetch gets a page of any host's log, for an operator's audit. It calls done once, on the loop.
 func (w *Witness) Fetch(host core.HostID, from block.LogPosition, done func(block.Page, error)) {
 	if host == w.env.Self {
@@ -210,7 +227,8 @@ func (w *Witness) Fetch(host core.HostID, from block.LogPosition, done func(bloc
 		return
 	}
 	path := w.env.Routes.Path(host)
-	if !w.ask(path, func(id uint64) []byte { return EncodeFetch(id, from) }, func(answer []byte, ok bool) {
+	size, wait := fitFetch(w.env.Manifest(), path)
+	if !w.ask(path, wait, func(id uint64) []byte { return EncodeFetch(id, from)[:size] }, func(answer []byte, ok bool) {
 		switch err := w.unheard(host); {
 		case ok:
 			done(decodePage(answer))
@@ -218,7 +236,7 @@ func (w *Witness) Fetch(host core.HostID, from block.LogPosition, done func(bloc
 			done(block.Page{}, err)
 		default:
 			w.env.Routes.Lost(path)
-			done(block.Page{}, fmt.Errorf("%w within %v", ErrNoAnswer, answerWait))
+			done(block.Page{}, fmt.Errorf("%w within %v", ErrNoAnswer, wait.Round(time.Second/10)))
 		}
 	}) {
 		w.env.After(answerWait/4, func() { done(block.Page{}, fmt.Errorf("%w: no path to the host is open", ErrNoAnswer)) })

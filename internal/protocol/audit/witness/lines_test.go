@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -140,5 +141,32 @@ func TestSearchForASilentPartnerEntersNoDeadEnd(t *testing.T) {
 	}
 	if w.Run(20 * time.Second); entered > 0 || w.Hosts[0].Node.Witness.Cost().Floods == 0 {
 		t.Errorf("%d of %d searches did", entered, w.Hosts[0].Node.Witness.Cost().Floods)
+	}
+}
+
+func TestLogIsFetchedAcrossAnyDeclaredLine(t *testing.T) {
+	for _, line := range []manifest.Line{{Rate: 64_000}, {Rate: 19_000, Delay: 150 * time.Millisecond}, {Rate: 1_000_000, Delay: 1600 * time.Millisecond}} {
+		body := sim.Layout("a-b b-c")
+		line.HasDelay = true
+		body.Declare(manifest.Between(1, 2), line)
+		w := newWorld(t, body, 1)
+		w.Link(1, 2).BytesPerSecond, w.Link(1, 2).Delay = int(line.Rate/8), line.Delay
+		w.Run(10 * time.Second)
+		auditor, far, size, got := w.Host("a"), w.Host("c"), 100<<10, 0
+		far.Node.Witness.Log = paged{far.Node.Witness.Log, make([]byte, size)}
+		var next func(*node.Node)
+		next = func(n *node.Node) {
+			n.Witness.Fetch(far.ID, block.LogPosition(got), func(page block.Page, err error) {
+				if got += len(page.Data); err != nil {
+					t.Errorf("across %v: %v", line, err)
+				} else if len(page.Data) > 0 {
+					next(n)
+				}
+			})
+		}
+		auditor.Do(next)
+		if w.Run(2 * time.Minute); got != size {
+			t.Errorf("across %v, %d bytes of %d came", line, got, size)
+		}
 	}
 }

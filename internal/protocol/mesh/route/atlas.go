@@ -142,13 +142,7 @@ func Hosts(nodes []int) core.Path {
 
 // RoundTrip returns how long a small packet and its answer take on a path's links, by their declared delays and rates.
 // It leaves out all work and queues, and is zero where nothing is declared.
-func RoundTrip(m *manifest.Manifest, path core.Path) (trip time.Duration) {
-	const frameBytes = 512
-	for i := 1; i < len(path); i++ {
-		trip += 2 * m.Line(path[i-1], path[i]).Time(frameBytes)
-	}
-	return trip
-}
+func RoundTrip(m *manifest.Manifest, path core.Path) time.Duration { return m.Way(path).Trip }
 
 // SetOf returns the set of the hosts in the lists.
 func SetOf(lists ...[]core.HostID) (set wire.Bits) {

@@ -72,6 +72,9 @@ func (f *fetcher) of(id manifest.AuthorityID) *fetched {
 	return f.authorities[id]
 }
 
+// way paces the reads, so that they leave a thin line to the outcomes that they find.
+func (f *fetcher) way(id manifest.AuthorityID) manifest.Way { return f.rounds.History.Log(id).Way() }
+
 // from returns the outcomes that have been read, from a slot on.
 func (f *fetcher) from(id manifest.AuthorityID, slot uint64) []round.Result {
 	outcomes := f.of(id).outcomes
@@ -164,7 +167,7 @@ func (f *fetcher) enqueue(id manifest.AuthorityID) {
 		return
 	}
 	a.busy, f.queue = true, append(f.queue, id)
-	a.glance = f.env.After(fetchPause/2, func() { f.glanceAt(id) })
+	a.glance = f.env.After(fetchPause/2+f.way(id).Queue, func() { f.glanceAt(id) })
 	if len(f.queue) == 1 {
 		f.read()
 	}
@@ -173,7 +176,7 @@ func (f *fetcher) enqueue(id manifest.AuthorityID) {
 // glanceAt reads the slots whose rounds may be running. A read of older ones can wait for a dead voter until those have expired.
 func (f *fetcher) glanceAt(id manifest.AuthorityID) {
 	env, a := f.env, f.of(id)
-	a.glance = env.After(fetchPause, func() { f.glanceAt(id) })
+	a.glance = env.After(fetchPause+2*f.way(id).Queue, func() { f.glanceAt(id) })
 	running := &f.glances
 	if a.glancing > 0 {
 		if !f.rounds.Terms.Of(id).Uncertified() {
@@ -276,7 +279,7 @@ func (f *fetcher) finish(upToDate bool) {
 	a := f.of(id)
 	a.glance.Stop()
 	if upToDate {
-		pause, a.glanceUntil = fetchPause, f.env.Now()+glanceFor
+		pause, a.glanceUntil = max(fetchPause, f.way(id).Queue), f.env.Now()+glanceFor
 		if f.env.Manifest().Authorities[id].Retired && f.env.Wall().Sub(f.env.Manifest().Issued) > retiredPause {
 			pause = retiredPause
 		}

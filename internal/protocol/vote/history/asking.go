@@ -32,6 +32,8 @@ type asking struct {
 	ended func()
 	// done is given the answer's body once its marks have been taken, or nil if none came.
 	done func(*wire.Reader)
+	// late, if set, is given an answer that comes after that, and is still wanted.
+	late func(*wire.Reader)
 }
 
 // ask sends a request as soon as this host's share on the peer allows.
@@ -55,7 +57,7 @@ func (h *History) ask(a asking) {
 	})
 }
 
-// overdueAfter returns how long a request's answer may take, by what this host knows now.
+// overdueAfter returns how long a request's answer may take beyond what its way adds, by what this host knows now.
 func (h *History) overdueAfter(a *asking) time.Duration {
 	wait := max(answerWait, h.turns.patience())
 	if !a.forReader {
@@ -68,27 +70,28 @@ func (h *History) send(a asking) bool {
 	var path core.Path
 	var id uint64
 	var overdue core.Timer
-	p, sentAt, givenUp := h.peer(a.to), h.env.Now(), false
-	listen := slowWait
-	if a.forReader { // Many reads may wait for the same dead hosts, and fill the matcher.
-		listen = h.overdueAfter(&a)
+	x, p, w, givenUp := &h.exchange, h.peer(a.to), h.beginWait(h.wayTo(a.to)), false
+	w.Queue = w.Short(min(x.awaited, surveyBurst))
+	listen := slowWait + w.stretch(maxAnswer)
+	if a.forReader && !x.matcher.Roomy() { // Many reads may wait for the same dead hosts, and fill the matcher.
+		listen = h.overdueAfter(&a) + w.stretch(0)
 	}
 	giveUp := func() {
 		givenUp, p.trip, p.silent = true, 0, p.silent || a.brief
-		if a.blame && a.wanted() {
+		if x.awaited--; a.blame && a.wanted() {
 			h.env.Routes.Lost(path)
 		}
 		a.done(nil)
 	}
-	var wait func() // It looks again and again, since answers may become quicker as well as slower.
-	wait = func() {
-		if left := sentAt + h.overdueAfter(&a) - h.env.Now(); left > 0 {
-			overdue = h.env.After(min(left, answerWait), wait)
+	var look func() // It looks again and again, since answers may become quicker as well as slower.
+	look = func() {
+		if left := h.left(w, h.overdueAfter(&a)); left > 0 {
+			overdue = h.env.After(min(left, answerWait), look)
 		} else {
 			giveUp()
 		}
 	}
-	sent := h.exchange.matcher.Ask(a.to, listen, func(drawn uint64) (sent bool) {
+	sent := x.matcher.Ask(a.to, listen, func(drawn uint64) (sent bool) {
 		id = drawn
 		path, sent = h.transmit(&a, id)
 		return sent
@@ -98,30 +101,38 @@ func (h *History) send(a asking) bool {
 		r := wire.NewReader(s.Body)
 		answered, marks := r.Fixed64(), readMarks(r)
 		genuine := err == nil && r.Err() == nil && answered == id && s.Host == a.to && s.VerifyCurrent(h.env.Chain) == nil
-		trip := h.env.Now() - sentAt
+		trip := h.env.Now() - w.began
+		beyond := max(trip-w.Lag()-w.Carry(len(data)), min(trip, time.Millisecond))
 		if genuine {
-			p.trip = trip
+			p.trip = beyond
 		}
 		if genuine && a.brief { // A late one says most about the mesh.
-			h.turns.note(trip)
+			h.turns.note(beyond)
 		}
-		if genuine && (a.blame || a.brief) && !h.exchange.flooded { // However late, it ends the searches for that host.
+		if genuine && (a.blame || a.brief) && !x.flooded { // However late, it ends the searches for that host.
 			h.env.Routes.Delivered(path, trip)
 		}
-		if givenUp {
+		done := a.done
+		switch {
+		case givenUp && (!genuine || a.late == nil || !a.wanted()):
 			return
-		} else if !genuine {
+		case givenUp:
+			done = a.late
+		case !genuine:
 			giveUp()
 			return
+		default:
+			x.awaited--
 		}
 		p.answered = true
 		if a.kind == kindGreeting && slices.ContainsFunc(marks, h.early) { // This host must not count as informed without the mark.
 			r = nil
 		}
-		h.takeMarks(a.to, marks, func() { a.done(r) })
+		h.takeMarks(a.to, marks, func() { done(r) })
 	})
 	if sent {
-		overdue = h.env.After(answerWait, wait)
+		x.awaited++
+		overdue = h.env.After(answerWait, look)
 	}
 	return sent
 }

@@ -87,7 +87,7 @@ func (c *canvass) put(host core.HostID, failures int, ended func()) {
 	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	began := c.env.Now()
-	c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: blame, forReader: c.gap == readGap, brief: c.takesTurns() || c.query.kind == kindSurvey, done: func(r *wire.Reader) {
+	c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: blame, forReader: c.gap == readGap, brief: c.takesTurns() || c.query.kind == kindSurvey, late: c.late(host), done: func(r *wire.Reader) {
 		if ended(); failures == 0 {
 			c.untried--
 		}
@@ -118,11 +118,24 @@ func (c *canvass) hedge(heard wire.Bits) {
 	for silent := range c.asked.All() {
 		if host := core.HostID(silent); !heard.Has(silent) && c.heeds(host) {
 			c.env.Routes.Lost(c.env.Routes.Path(host))
-			c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: true, forReader: true, done: func(r *wire.Reader) {
-				if r != nil && !c.stopped {
-					c.onAnswer(host, r)
-				}
-			}})
+			c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: true, forReader: true, done: c.extra(host), late: c.late(host)})
+		}
+	}
+}
+
+// late is extra for a reader's question. The others count each host's answer once.
+func (c *canvass) late(host core.HostID) func(*wire.Reader) {
+	if c.query.kind != kindSurvey && c.query.kind != kindChallenge {
+		return nil
+	}
+	return c.extra(host)
+}
+
+// extra returns what takes a host's answer beside that to its request in turn.
+func (c *canvass) extra(host core.HostID) func(*wire.Reader) {
+	return func(r *wire.Reader) {
+		if r != nil && !c.stopped {
+			c.onAnswer(host, r)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (l *Log) copyRest(a asking, q pageRequest, style pageStyle, done func(*page
 	if peer, began, ended := l.peer(a.to), l.env.Now(), a.ended; !style.brief {
 		q.doublings = peer.pageDoublings
 		a.ended = func() {
-			peer.fitPages(l.env.Now()-began, l.env.ShortOfCPU())
+			peer.fitPages(l.env.Now()-began-l.wayTo(a.to).Trip, l.env.ShortOfCPU())
 			if ended != nil {
 				ended()
 			}

@@ -46,6 +46,23 @@ func (h *History) checkGap() time.Duration {
 	return checkEvery
 }
 
+// checkAfterCut has a host on a thin spur compare its newest slots once its link is back, since its routine check is minutes away.
+func (h *History) checkAfterCut(core.HostID) {
+	if now := h.env.Now(); h.wasCut && h.onThinSpur(h.env.Self) {
+		if h.wasCut = false; now >= h.cutCheckAt {
+			h.cutCheckAt = max(now+gapPause, h.cutCheckAt+checkEvery/2)
+			h.env.After(h.cutCheckAt-now, func() { h.each((*Log).copyNewest) })
+		}
+	}
+}
+
+// copyNewest asks a few peers for the rounds after this host's last.
+func (l *Log) copyNewest() {
+	if since := (Span{From: max(l.keepsFrom(), l.LastDecided(l.present()+1)+1), Below: l.present() + 1}); !since.Empty() && !l.spec().Retired {
+		l.copy(since, 0)
+	}
+}
+
 // usualHops returns the distance of the median host.
 func (h *History) usualHops() uint {
 	order := h.shortestPaths().Order

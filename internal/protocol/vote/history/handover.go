@@ -43,8 +43,8 @@ func (l *Log) AskStarts(a tally.Agreement, limit time.Duration) {
 			return true
 		}
 		l.askingStarts = c
-		l.env.After(hedgeAfter, func() { c.hedge(l.showedStarts) })
-		l.env.After(limit, c.stop)
+		l.env.After(hedgeAfter+2*l.Way().Lag(), func() { c.hedge(l.showedStarts) })
+		l.env.After(limit+2*l.Way().Lag(), c.stop)
 	}
 	l.askingStarts.add(a.HostIDs())
 }

@@ -99,6 +99,9 @@ type History struct {
 	lookups  int
 
 	distances distances
+	// wasCut is set from the loss of a link until a check has been planned for it, at cutCheckAt.
+	wasCut     bool
+	cutCheckAt time.Duration
 	// surveys paces readers' requests, and turns those of catching up.
 	surveys pace.Allowance
 	turns   *turns
@@ -129,6 +132,8 @@ func New(env *core.Env, judge Terms) *History {
 	env.Started.Watch(h.doubtShares)
 	env.RowsLost.Watch(h.rowsLost)
 	env.LinkUp.Watch(func(core.HostID) { h.hurry() })
+	env.LinkUp.Watch(h.checkAfterCut)
+	env.LinkDown.Watch(func(core.HostID) { h.wasCut = true })
 	env.HostRestarted.Watch(func(host core.HostID) {
 		h.peer(host).silent = false
 		h.each(func(l *Log) { l.debt.comparison.hurryFor(host) })
@@ -195,6 +200,7 @@ type Log struct {
 	// wereAwaited holds the last rounds that have ended here after their deadlines.
 	wereAwaited []awaitedUntil
 	expiries    expiries
+	knownWays   ways
 	// emptyAsOf is when the voters were last asked whether any of empty has failed since.
 	emptyAsOf time.Duration
 	late      lateRuns

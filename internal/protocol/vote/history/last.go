@@ -42,5 +42,5 @@ func (h *History) LastRound(id manifest.AuthorityID, done func(slot uint64, know
 	}
 	// This host asks itself too, so there is always one answer.
 	c.add(slices.Concat(slices.DeleteFunc(newest.HostIDs(), func(host core.HostID) bool { return !h.inMesh(host) }), h.helpers(newest), []core.HostID{h.env.Self}))
-	h.env.After(lookupWait, func() { finish(false) })
+	h.env.After(c.waitForAll(), func() { finish(false) })
 }

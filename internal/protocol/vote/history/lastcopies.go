@@ -256,7 +256,7 @@ func (l *Log) askHoldings(hosts []core.HostID, enough func(map[core.HostID]holdi
 		return true
 	}
 	c.add(hosts)
-	l.env.After(lookupWait, func() { finish(false) })
+	l.env.After(c.waitForAll(), func() { finish(false) })
 }
 
 // hostsLeft returns the voters and openers of a term that are in the mesh.

@@ -42,5 +42,5 @@ func (h *History) Displaced(hosts []core.HostID, next *manifest.Manifest, done f
 	if c.add(hosts); waiting == 0 {
 		h.env.After(0, finish)
 	}
-	h.env.After(lookupWait, finish)
+	h.env.After(c.waitForAll(), finish)
 }

@@ -192,38 +192,42 @@ func (l *Log) addToPage(p *page, slot uint64, noBacklog bool) int {
 // fetch asks a peer for one page, verifies it, and keeps the records that this host wants. done
 // is given nil if no page comes, or one that is false or covers nothing. It is not called if wanted is false by then.
 func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
-	finish := func(p *page) {
-		if a.wanted() {
-			done(p)
-		}
-	}
 	q.boundaries = digestOf(l.judge.Boundaries(l.id))
 	a.query, a.done = l.query(kindPage, q), func(r *wire.Reader) {
 		if a.ended != nil {
 			a.ended()
 		}
-		if r == nil {
-			finish(nil)
-			return
-		}
-		p := readPage(r)
-		outside := func(slot tally.Slot) bool {
-			return slot.Authority != l.id || slot.Number < p.reached || slot.Number >= q.Below || q.have.Has(slot.Number)
-		}
-		if r.Finish() != nil || p.reached >= q.Below || p.reached < q.From ||
-			slices.ContainsFunc(p.records, func(record *tally.Record) bool { return outside(record.Slot) }) ||
-			slices.ContainsFunc(p.open, func(o *OpenRound) bool { return outside(o.Slot) }) {
-			finish(nil)
-			return
-		}
-		p.full = p.reached > q.From
-		l.takeStarts(a.to, p.boundaries, func() { l.takePage(a, p, finish) })
+		l.receivePage(a, q, r, done)
 	}
 	if a.brief {
 		l.askTogether(a)
 	} else {
 		l.ask(a)
 	}
+}
+
+func (l *Log) receivePage(a asking, q pageRequest, r *wire.Reader, done func(*page)) {
+	finish := func(p *page) {
+		if a.wanted() {
+			done(p)
+		}
+	}
+	if r == nil {
+		finish(nil)
+		return
+	}
+	p := readPage(r)
+	outside := func(slot tally.Slot) bool {
+		return slot.Authority != l.id || slot.Number < p.reached || slot.Number >= q.Below || q.have.Has(slot.Number)
+	}
+	if r.Finish() != nil || p.reached >= q.Below || p.reached < q.From ||
+		slices.ContainsFunc(p.records, func(record *tally.Record) bool { return outside(record.Slot) }) ||
+		slices.ContainsFunc(p.open, func(o *OpenRound) bool { return outside(o.Slot) }) {
+		finish(nil)
+		return
+	}
+	p.full = p.reached > q.From
+	l.takeStarts(a.to, p.boundaries, func() { l.takePage(a, p, finish) })
 }
 
 func (l *Log) takePage(a asking, p *page, done func(*page)) {

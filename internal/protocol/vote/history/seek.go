@@ -18,7 +18,7 @@ func (l *Log) Seek(slot uint64, used bool) {
 		peer, answered := l.nearest(peers, tries == 1), false
 		peers = slices.DeleteFunc(peers, func(host core.HostID) bool { return host == peer })
 		l.copyPage(asking{to: peer}, span, pageStyle{}, func(p *page) { answered = p != nil })
-		l.env.After(hedgeAfter, func() {
+		l.env.After(hedgeAfter+l.wayTo(peer).Trip, func() {
 			if used || !answered {
 				next()
 			}

@@ -54,12 +54,12 @@ func (h *History) Challenge(c tally.Challenge, patience time.Duration, done func
 		return true
 	}
 	h.lookups++
-	wait := h.surveys.Wait(h.env.Now(), readGap, surveyBurst)
-	h.surveys.Spend(h.env.Now(), time.Duration(len(voters))*readGap)
+	wait, ways := l.pace(len(voters)), l.ways()
+	longest := lookupWait + 2*ways.longest.Lag()
 	h.env.After(wait, func() { survey.add(voters) })
-	h.env.After(wait+hedgeAfter, func() { survey.hedge(heard) })
-	h.env.After(wait+lookupWait, finish)
-	h.env.After(min(patience, lookupWait), func() {
+	h.env.After(wait+hedgeAfter+2*ways.usual.Lag(), func() { survey.hedge(heard) })
+	h.env.After(wait+longest, finish)
+	h.env.After(min(patience, longest), func() {
 		patient = false
 		look()
 	})
