@@ -55,11 +55,11 @@ groups:
           runbook: docs/gateway.md#what-guards-a-close
 
       - alert: QmeshGatewayGetsNoOrders
-        expr: up{job="qmesh-gateway"} == 0 or max without (point) (qmesh_gateway_health{point="host_up"}) == 0
+        expr: up{job="qmesh-gateway"} == 0 or max without (point) (qmesh_gateway_health{point="host_up"}) == 0 or max without (point) (qmesh_gateway_health{point="blind"}) == 1
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "The gateway {{ $labels.instance }} is down, or has lost its host, or cannot trust its manifests"
+          summary: "The gateway {{ $labels.instance }} is down, or has lost its host, or cannot trust its manifests, or cannot read orders. Its log says which"
           runbook: docs/gateway.md#alarms
 
       - alert: QmeshGatewayObeysAnOldElectorate

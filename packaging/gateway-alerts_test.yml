@@ -25,11 +25,12 @@ tests:
       - {series: 'up{job="qmesh-gateway",instance="dead"}', values: 0x6}
       - {series: 'up{job="qmesh-gateway",instance="restarts"}', values: 1 1 1 1 1 0 0}
       - {series: 'qmesh_gateway_health{point="host_up",job="qmesh-gateway",instance="alone"}', values: 0x6}
+      - {series: 'qmesh_gateway_health{point="blind",job="qmesh-gateway",instance="far"}', values: 1x6}
       - {series: 'qmesh_gateway_health{point="missed",job="qmesh-gateway",instance="well"}', values: 0x6}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 60s
-        exp_samples: [{labels: '{instance="dead"}', value: 1}, {labels: '{instance="alone"}', value: 1}]
+        exp_samples: [{labels: '{instance="dead"}', value: 1}, {labels: '{instance="alone"}', value: 1}, {labels: '{instance="far"}', value: 1}]
 
   - name: a handover that goes on waiting is reported, and one that ends is not
     interval: 1m

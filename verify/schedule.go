@@ -18,6 +18,8 @@ type Schedule struct {
 	uncapped bool
 	// began is the earliest date among the manifests of its terms.
 	began time.Time
+	// forced is the slot from which the operator last forced a term.
+	forced uint64
 }
 
 // Schedule returns an authority's schedule, by the newest manifest held.
@@ -28,16 +30,17 @@ func (n *Network) Schedule(authority string) (Schedule, error) {
 	}
 	a := n.chain.Latest().Authorities[id]
 	deadline, uncapped, began := a.Deadline, false, n.chain.Latest().Issued
+	var forced uint64
 	for _, term := range n.chain.Terms(id) {
 		m, err := n.chain.Term(id, term)
 		if err != nil {
 			return Schedule{}, err
 		}
-		deadline = max(deadline, m.Authorities[id].Deadline)
+		deadline, forced = max(deadline, m.Authorities[id].Deadline), max(forced, m.Authorities[id].ForcedFrom)
 		began = slices.MinFunc([]time.Time{began, m.Issued}, time.Time.Compare)
 		uncapped = m.FirstLayout && tally.InOffice(n.chain, id, term)
 	}
-	return Schedule{authority: a, life: deadline + a.MaxValidity, uncapped: uncapped, began: began}, nil
+	return Schedule{authority: a, life: deadline + a.MaxValidity, uncapped: uncapped, began: began, forced: forced}, nil
 }
 
 // Deadline returns how long a round of the newest term may take.
@@ -45,6 +48,9 @@ func (s Schedule) Deadline() time.Duration { return s.authority.Deadline }
 
 // First returns the slot in which the authority's first manifest was dated.
 func (s Schedule) First() uint64 { return s.authority.SlotAt(s.began) }
+
+// Forced returns the slot from which the operator last forced a new electorate, or 0.
+func (s Schedule) Forced() uint64 { return s.forced }
 
 // Start returns when a slot begins.
 func (s Schedule) Start(slot uint64) time.Time { return s.authority.SlotStart(slot) }

@@ -37,7 +37,7 @@ const (
 	// rereadAfter is how often the slots are read on a host that reports outcomes by itself.
 	// Reading an idle slot asks every voter, so it is only the safeguard against a lost report.
 	rereadAfter = 30 * time.Second
-	// catchUpWait is the longest that Config.CaughtUp waits for the first reading of the slots.
+	// catchUpWait is how long Config.CaughtUp waits for a host that is silent.
 	catchUpWait = 2 * time.Second
 	// slotsAtOnce is the most that a host lists in one call.
 	slotsAtOnce = 512
@@ -94,8 +94,10 @@ type Config struct {
 	// So a crash may lose the record of any order, which then comes again as interrupted. It is for a program that goes by its equipment's position.
 	// Open then refuses only a file that is in use, and takes any other that it cannot use for Lost.
 	Saved func(error)
-	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
+	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, after 2 s if the host is down, or once Blind gives an error.
 	CaughtUp func()
+	// CaughtUpWithin, if set, is the longest that CaughtUp waits for the first reading of the slots, whatever that finds. It is for a program that must not stay idle.
+	CaughtUpWithin time.Duration
 	// Log defaults to slog.Default, and Now to time.Now.
 	Log *slog.Logger
 	Now func() time.Time
@@ -180,6 +182,8 @@ type Actuator struct {
 	waitsSince time.Time
 	// readAt is when the last reading of the slots ended.
 	readAt                 time.Time
+	sight                  sight
+	lines                  lines
 	lastSurvey, nextSurvey *survey
 	// newestStep is the slot of the last saved step of a dispatcher.
 	newestStep uint64
@@ -261,14 +265,15 @@ func (a *Actuator) Run(ctx context.Context, act Action) error {
 		act = func(context.Context, Order) error { return nil }
 	}
 	began := time.Now()
+	a.mu.Lock()
+	a.sight = sight{began: began, last: began}
+	a.mu.Unlock()
 	defer a.questions.Wait()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.watch(ctx) })
 	group.Go(func() error {
 		for caughtUp := a.config.CaughtUp; ctx.Err() == nil; {
-			a.mu.Lock()
-			read := !a.readAt.IsZero() || time.Since(began) > catchUpWait
-			a.mu.Unlock()
+			read := caughtUp != nil && a.hasRead()
 			if w := a.next(); w != nil {
 				if err := a.handOver(ctx, w, act); err != nil {
 					return err
@@ -278,7 +283,7 @@ func (a *Actuator) Run(ctx context.Context, act Action) error {
 			if err := a.saveOver(); err != nil {
 				return err
 			}
-			if read && caughtUp != nil && !a.holdsBriefly() {
+			if read && !a.holdsBriefly() {
 				caughtUp()
 				caughtUp = nil
 			}

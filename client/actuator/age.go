@@ -60,7 +60,7 @@ func (a *Actuator) checkEnds() {
 	for _, r := range a.state.Orders {
 		if w := r.unchecked; w != nil {
 			if r.end, r.unchecked = a.clock.LaterEnd(r.end, w.found, w.Opened, w.Expires, ahead), nil; time.Now().Before(r.end) {
-				r.Over, a.waiting[w.Slot], a.unsaved = false, w, true
+				r.Over, r.told, a.waiting[w.Slot], a.unsaved = false, false, w, true
 			}
 		}
 	}

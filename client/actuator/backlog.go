@@ -14,7 +14,7 @@ import (
 // backlog says which slots passed out of force unread, as while the program was down for longer than any order lasts.
 // Their orders have expired, but what they did may stand, so Config.Seen must have them. It is the host's word, which could only withhold one.
 type backlog struct {
-	// Next is the first slot that has been neither read nor put in the range. It is 0 until a round has been verified, since a wrong clock must not say where to begin.
+	// Next is the first slot that has been neither read nor put in the range. It is 0 until the voters have spoken of a recent slot, since a wrong clock must not say where to begin.
 	Next uint64 `json:"next"`
 	// The unread slots lie from From to before Below.
 	From  uint64 `json:"from,omitempty"`
@@ -54,6 +54,13 @@ func (s *state) beginBacklog(now time.Time) {
 		if s.Backlog.Next == 0 && r.From.Before(now) {
 			s.Backlog.Next = r.Through
 		}
+	}
+}
+
+// beginBacklogAt is given a recent slot that the voters have settled. It needs a.mu.
+func (a *Actuator) beginBacklogAt(slot uint64) {
+	if b := &a.state.Backlog; b.Next == 0 && a.config.Seen != nil {
+		b.Next, a.unsaved = slot, true
 	}
 }
 

@@ -92,11 +92,11 @@ func (a *Actuator) crossing(s *survey, from uint64) error {
 	return nil
 }
 
-// slowestAnswer is how long the voters' word may take, and still be news. Over slow links it takes a part of what a round does.
+// slowestAnswer is how long the voters' word may take, and still be news. Over slow links it takes a part of what a round does, or what the lines to a far host do.
 func (a *Actuator) slowestAnswer() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return max(justNow, a.schedule.Deadline()/2)
+	return max(justNow, a.schedule.Deadline()/2, justNow/2+a.readingLag())
 }
 
 func (a *Actuator) noWord() error {
@@ -195,10 +195,10 @@ func (a *Actuator) keepSurveying(ctx context.Context) {
 	var hearings sync.WaitGroup
 	defer hearings.Wait()
 	for slow := 0; ctx.Err() == nil; pause(ctx, retryAfter, a.wanted) {
-		reports, recent := a.hostReports(), a.slotAt(a.clock.Own().Add(-recentSlots))
+		recent := a.slotAt(a.clock.Own().Add(-recentSlots))
 		a.mu.Lock()
 		s, asked := a.nextSurvey, a.nextSurvey != nil
-		if !asked && !reports && time.Since(a.readAt) > justNow {
+		if !asked && a.owesGlance() {
 			s = &survey{from: recent, done: make(chan struct{})}
 		}
 		if s != nil {
@@ -221,6 +221,15 @@ func (a *Actuator) keepSurveying(ctx context.Context) {
 	}
 }
 
+// owesGlance reports whether the newest slots must be listed beside a reading of all that is held up. It needs a.mu.
+func (a *Actuator) owesGlance() bool {
+	rested := func(rest time.Duration) bool { return a.lastSurvey == nil || time.Since(a.lastSurvey.began) > rest }
+	if a.votes() { // It reports rounds by itself, so this is only for Blind.
+		return a.unseenFor() > longestRest && rested(2*longestRest)
+	}
+	return time.Since(a.readAt) > justNow+2*a.readingLag() && rested(a.readingLag())
+}
+
 // rest spreads out the actuators of one large order. Each listing asks every voter, so if all asked again at once, none would ever be quick enough.
 func (a *Actuator) rest(slowListings int) time.Duration {
 	a.mu.Lock()
@@ -238,7 +247,7 @@ func (a *Actuator) list(ctx context.Context, s *survey) (unknown uint64, err err
 		for a.isKnown(from) {
 			from++
 		}
-		results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, slotsAtOnce)
+		results, err := a.listSlots(ctx, from, slotsAtOnce)
 		if err != nil {
 			return 0, err
 		}

@@ -24,7 +24,7 @@ func (a *Actuator) PrunedBefore() time.Time {
 	return a.state.PrunedBefore
 }
 
-// readEarlier reads the history that a new state file lacks. The file goes on lacking it until the backlog has begun, which takes a round.
+// readEarlier reads the history that a new state file lacks. The file goes on lacking it until the backlog has begun.
 func (a *Actuator) readEarlier(ctx context.Context) {
 	for read := uint64(0); a.config.Earlier != nil && ctx.Err() == nil; pause(ctx, retryAfter, nil) {
 		_, below := a.window()

@@ -207,7 +207,7 @@ func (a *Actuator) lapse(w *waiting, order Order) error {
 		a.unbook(w)
 		if over {
 			a.unsaved = a.unsaved || !w.record.Over
-			w.record.Over = true
+			w.record.Over, w.record.told = true, true
 			delete(a.waiting, w.Slot)
 		} else if order.Interrupted {
 			w.record.Lapsed = true

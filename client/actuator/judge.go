@@ -207,10 +207,13 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 		}
 		_, again := a.known[o.Slot]
 		a.known[o.Slot], a.settled[o.Slot] = o.Previous, true
+		if !again && o.Slot >= a.firstRecent(0) {
+			a.sight.last = time.Now()
+		}
 		delete(a.unjudged, o.Slot)
 		a.unmark(o.Slot)
-		if b := &a.state.Backlog; b.Next == 0 && a.config.Seen != nil && o.Slot >= oldest {
-			b.Next, a.unsaved = o.Slot, true
+		if o.Slot >= oldest {
+			a.beginBacklogAt(o.Slot)
 		}
 		if subject, isOrder := subjects[o]; isOrder && !again && a.waiting[o.Slot] == nil {
 			a.await(o, subject)
@@ -236,6 +239,9 @@ func (a *Actuator) await(o *verify.Outcome, subject string) {
 		return
 	}
 	r := a.state.note(o, subject)
+	if r.told {
+		return
+	}
 	if r.Over || inRange {
 		end = time.Now().Add(-time.Nanosecond)
 	}

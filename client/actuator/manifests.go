@@ -60,8 +60,11 @@ func (a *Actuator) HostTime() time.Time {
 func (a *Actuator) hostReports() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.network.VotesThroughout(a.hostName, a.config.Authority)
+	return a.votes()
 }
+
+// votes is hostReports, under a.mu.
+func (a *Actuator) votes() bool { return a.network.VotesThroughout(a.hostName, a.config.Authority) }
 
 // loadManifests asks the host for its manifests and boundaries, unless that was done a moment ago. It returns why they were refused.
 func (a *Actuator) loadManifests(ctx context.Context) error {

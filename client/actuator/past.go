@@ -38,7 +38,7 @@ func (a *Actuator) readPast(ctx context.Context, since, before time.Time, withEa
 	stuck := a.readBacklog(ctx, max(from, a.firstUnread())) != nil
 	a.mu.Lock()
 	b := a.state.Backlog
-	// Until a round has been verified, nothing says where the earlier orders end.
+	// Until the backlog has begun, nothing says where the earlier orders end.
 	earlier := a.state.LacksEarlier && (b.Next != 0 || !a.earlierRead)
 	a.mu.Unlock()
 	if stuck && (b.Below > a.firstUnread() || ctx.Err() != nil) {

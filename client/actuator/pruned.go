@@ -30,6 +30,9 @@ func (a *Actuator) settleWithout(ctx context.Context, r *client.Result) {
 	_, noted := a.schedule.InForce(a.state.PrunedBefore)
 	unknown := a.state.Marked.Has(slot) || (slot >= a.state.Backlog.Next && !a.knows(slot))
 	unread := r.GetState() == client.Archived && a.config.Seen != nil && slot >= noted && unknown
+	if oldest, _ := a.schedule.InForce(a.clock.Latest()); r.GetState() == client.Empty && slot >= oldest && !a.HostTime().IsZero() {
+		a.beginBacklogAt(slot) // A quiet authority may have no round until this program is down.
+	}
 	a.mu.Unlock()
 	if unread && !a.streamHadAll(ctx, slot) {
 		a.notePruned(slot + 1)

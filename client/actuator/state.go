@@ -92,6 +92,8 @@ type record struct {
 
 	// end is when its time runs out, by the monotonic clock, if this process has seen it unfinished.
 	end time.Time
+	// told is set once this process has reported it as over.
+	told bool
 	// unchecked holds the order if that had passed when it was found, by two clocks of which the voters had said nothing.
 	unchecked *waiting
 }

@@ -50,10 +50,10 @@ func (a *Actuator) watch(ctx context.Context) error {
 		whole := a.read(ctx, owed)
 		// A reading that waits for absent voters leaves turns for the questions that orders wait for.
 		wait = min(max(time.Since(began), retryAfter), longestRest)
-		if whole && a.hostReports() {
+		a.mu.Lock()
+		if wait = max(wait, a.readingLag()); whole && a.votes() && a.sight.unread == 0 { // On a thin line it leaves room for the stream too.
 			wait = rereadAfter
 		}
-		a.mu.Lock()
 		a.readAt = time.Now()
 		a.mu.Unlock()
 		signal(a.found)
@@ -211,6 +211,7 @@ func (a *Actuator) unsettled() (slots []uint64) {
 // read lists the unsettled slots, and reports whether all up to owed are settled now. It goes from the newest
 // to the oldest, so that an order is known to be superseded before it is handed over.
 func (a *Actuator) read(ctx context.Context, owed uint64) bool {
+	var unread []uint64
 	for slots := a.unsettled(); len(slots) > 0; {
 		n := 1
 		for n < len(slots) && slots[0]-slots[n] < slotsAtOnce {
@@ -218,7 +219,7 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 		}
 		wanted, from, last := slots[:n], slots[n-1], slots[0]
 		slots = slots[n:]
-		results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, uint32(last-from+1))
+		results, err := a.listSlots(ctx, from, uint32(last-from+1))
 		if err != nil {
 			a.complain(ctx, "the host refuses to list slots", err)
 			return false
@@ -231,12 +232,18 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 				check = append(check, r)
 			case holdsNoTally(r):
 				a.settleWithout(ctx, r)
+			case mayShowMore(r):
+				unread = append(unread, r.GetSlot())
+				fallthrough
 			default:
 				a.noteUnused(r)
 			}
 		}
 		a.take(ctx, check)
 	}
+	a.mu.Lock()
+	a.noteUnread(unread)
+	a.mu.Unlock()
 	return !slices.ContainsFunc(a.unsettled(), func(slot uint64) bool { return slot <= owed })
 }
 

@@ -44,7 +44,7 @@ Start this as the program's child. Each line of standard output is a JSON object
 
   order     act on it, and answer with a line "done", or "retry" to get it again in half a second
   missed    it expired before it was done: raise an alarm, and answer "done"
-  ready     the orders from before the start have been handed over, or the host is down
+  ready     the orders from before the start have been handed over, the host is down, or there is trouble
   trouble   orders may be passing by, as "why" says, until one comes with an empty "why"
 
 The next order waits for the answer. Ready and trouble take none. docs/actuator.md explains an order's keys.
@@ -120,7 +120,8 @@ func lineFor(o actuator.Order) *orderLine {
 
 // program is the other end of the pipes.
 type program struct {
-	log *slog.Logger
+	log    *slog.Logger
+	orders *actuator.Actuator
 	// life ends with the program's input, or with its first mistake.
 	life context.Context
 	end  context.CancelCauseFunc
@@ -130,6 +131,10 @@ type program struct {
 
 	mu  sync.Mutex
 	out *json.Encoder
+
+	// telling guards trouble, which is what the program was last told.
+	telling sync.Mutex
+	trouble string
 }
 
 func serveOrders(ctx context.Context, config actuator.Config, in io.Reader, out io.Writer) error {
@@ -138,7 +143,10 @@ func serveOrders(ctx context.Context, config actuator.Config, in io.Reader, out 
 	defer p.end(nil)
 	ended := make(chan error, 2)
 	// With Seen the actuator also reads the slots of an absence that has outlasted every order.
-	config.Seen, config.CaughtUp = func([]*verify.Outcome) {}, func() { p.tell(event{Event: "ready"}) }
+	config.Seen, config.CaughtUp = func([]*verify.Outcome) {}, func() {
+		p.tellTrouble() // It may be why nothing has been handed over.
+		p.tell(event{Event: "ready"})
+	}
 	config.Missed = func(o actuator.Order) {
 		if !p.reportMissed(o) {
 			ended <- nil
@@ -149,8 +157,9 @@ func serveOrders(ctx context.Context, config actuator.Config, in io.Reader, out 
 	if err != nil {
 		return err
 	}
+	p.orders = orders
 	go p.listen(in)
-	go p.watch(orders)
+	go p.watch()
 	go func() { ended <- errors.Join(orders.Run(p.life, p.act), orders.Close()) }()
 	err = <-ended
 	switch cause := context.Cause(p.life); {
@@ -236,21 +245,33 @@ func (p *program) listen(in io.Reader) {
 	p.end(cmp.Or(lines.Err(), errInputEnded))
 }
 
-// watch tells of each change in what may keep orders from the program.
-func (p *program) watch(orders *actuator.Actuator) {
-	for last := ""; p.life.Err() == nil; time.Sleep(time.Second) {
-		var why string
-		switch unjudged, refusal := orders.Trouble(); {
-		case refusal != nil:
-			why = "the host's manifests are refused: " + refusal.Error()
-		case len(unjudged) > 0:
-			why = fmt.Sprintf("the host calls slot %d saved, and that cannot be verified", unjudged[0].GetSlot())
-		case orders.HandoverWaits() > slowHandover:
-			why = "a new electorate has not been seen to take over"
-		}
-		if why != last {
-			last = why
-			p.tell(event{Event: "trouble", Why: &why})
-		}
+func (p *program) watch() {
+	for ; p.life.Err() == nil; time.Sleep(time.Second) {
+		p.tellTrouble()
 	}
+}
+
+// tellTrouble tells of a change in what may keep orders from the program.
+func (p *program) tellTrouble() {
+	p.telling.Lock()
+	defer p.telling.Unlock()
+	var why string
+	unjudged, refusal := p.orders.Trouble()
+	switch blind := p.orders.Blind(); {
+	case refusal != nil:
+		why = "the host's manifests are refused: " + refusal.Error()
+	case len(unjudged) > 0:
+		why = fmt.Sprintf("the host calls slot %d saved, and that cannot be verified", unjudged[0].GetSlot())
+	case blind != nil:
+		why = blind.Error()
+	case p.orders.HandoverWaits() > slowHandover:
+		why = "a new electorate has not been seen to take over"
+	}
+	if why == p.trouble {
+		return
+	}
+	if p.trouble = why; why != "" {
+		p.log.Warn("orders may be passing by", "why", why)
+	}
+	p.tell(event{Event: "trouble", Why: &why})
 }

@@ -102,7 +102,7 @@ func (p *post) follow(ctx context.Context) error {
 			return "step", o.Winner == step.Switch && (step.Is(o.Body) || step.IsDirective(o.Body))
 		},
 		Earlier: p.directed, LostSeen: p.lostBoard,
-		Seen: p.saved, CaughtUp: p.catchUp, Missed: func(actuator.Order) {}, Saved: func(error) {}, Log: p.Log, Now: p.Now,
+		Seen: p.saved, CaughtUp: p.catchUp, CaughtUpWithin: 2 * time.Second, Missed: func(actuator.Order) {}, Saved: func(error) {}, Log: p.Log, Now: p.Now,
 	})
 	if err != nil {
 		return err

@@ -285,7 +285,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Unconfirmed: g.takeUnconfirmed, Stray: g.noteStray, Missed: func(actuator.Order) {},
 			Earlier: g.recall, LostSeen: g.lacksPast() || g.feeders[authority].Lacks,
-			CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
+			CaughtUpWithin: 2 * time.Second, // A shed is proposed only after that.
+			CaughtUp:       func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
 		}
 		obeys := !g.mesh.onlyVotesIn(authority)
 		if f := g.feeders[authority]; !obeys { // Only its own steps wait for it.

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -30,7 +31,7 @@ const (
 
 // The names of the health points. The second kind comes from the host's status, which needs the viewer's credential.
 var (
-	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", "bad_links", "bad_disk", "bad_clock", "needs_settings", "holds", "differs", "watch_only", "handover_waits", "stands_down", "unsure", missed, mismatched, conflicting, heldBack, unconfirmed}
+	ownHealth    = []string{"heartbeat", "host_up", "blind", "bad_points", "bad_outputs", "bad_links", "bad_disk", "bad_clock", "needs_settings", "holds", "differs", "watch_only", "handover_waits", "stands_down", "unsure", missed, mismatched, conflicting, heldBack, unconfirmed}
 	viewerHealth = []string{"ready", "quorum", "links_up", "spare_hosts", "quarantined", "suspect"}
 )
 
@@ -65,6 +66,7 @@ func (g *Gateway) showHealth(ctx context.Context) {
 			}
 		})
 	}
+	var blind bool
 	for beat := 1; field.Sleep(ctx, healthEvery); beat++ {
 		values := g.hostHealth(ctx)
 		maps.Copy(values, g.countAlarms())
@@ -73,6 +75,7 @@ func (g *Gateway) showHealth(ctx context.Context) {
 			values["bad_points"] += flag(p.review(g.log))
 		}
 		values["bad_disk"] = flag(g.diskFails(ctx))
+		values["blind"] = flag(g.isBlind(ctx, &blind))
 		values["handover_waits"] = flag(slices.ContainsFunc(g.obeyedSources(), func(s source) bool { return s.HandoverWaits() > longHandover }))
 		g.shown.Store(&values)
 		for name, value := range values {
@@ -122,6 +125,28 @@ func (g *Gateway) reached(ctx context.Context, err error) bool {
 	}
 	g.hostLost = err != nil
 	return err == nil
+}
+
+// lookout is a source that can tell when orders may pass it by.
+type lookout interface{ Blind() error }
+
+var _ lookout = (*actuator.Actuator)(nil)
+
+// isBlind reports whether the orders of some authority cannot be read, and logs a change from what it was.
+func (g *Gateway) isBlind(ctx context.Context, was *bool) bool {
+	var err error
+	for _, s := range g.obeyedSources() {
+		if l, tells := s.(lookout); tells {
+			err = cmp.Or(err, l.Blind())
+		}
+	}
+	if !*was {
+		g.complain(ctx, "orders may be passing by", err)
+	} else if err == nil {
+		g.log.Info("orders can be read again")
+	}
+	*was = err != nil
+	return *was
 }
 
 // diskFails logs a change too.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -22,4 +23,16 @@ func TestAGatewayWhoseCredentialIsRefusedDoesNotLookHealthy(t *testing.T) {
 			t.Errorf("with a credential that the host refuses, it shows %v", health)
 		}
 	})
+}
+
+type blindSource struct{ source }
+
+func (blindSource) Blind() error { return errors.New("too few voters answer") }
+
+func TestAGatewayThatCannotReadOrdersSaysSo(t *testing.T) {
+	g := &Gateway{log: slog.New(slog.DiscardHandler), sources: []source{blindSource{}}}
+	g.mesh.Authority = "main"
+	if was := false; !g.isBlind(t.Context(), &was) {
+		t.Error("it looks healthy")
+	}
 }

@@ -1,7 +1,6 @@
 package round_test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -360,7 +359,7 @@ func TestCopiedLockLendsStolenKeysNoSay(t *testing.T) {
 	row.Raw([]byte{0, 1, 0, 1}) // Not given up, view 1, no evidence, and a lock.
 	forged.Lock.Put(&row)
 	for host := range 3 {
-		w.Hosts[host].Disk.Put("pending", binary.BigEndian.AppendUint64(make([]byte, 4), forged.Slot.Number), row)
+		w.Hosts[host].Node.Rounds.PlantPending(forged.Slot.Number, row)
 	}
 	w.restart(3, nil)
 	w.RunUntil(time.Minute, func() bool { return w.known(3, forged.Slot.Number).State != 0 })
