@@ -264,9 +264,8 @@ func (a *Actuator) Run(ctx context.Context, act Action) error {
 	if a.acts = act != nil; !a.acts {
 		act = func(context.Context, Order) error { return nil }
 	}
-	began := time.Now()
 	a.mu.Lock()
-	a.sight = sight{began: began, last: began}
+	a.sight = sight{began: time.Now()}
 	a.mu.Unlock()
 	defer a.questions.Wait()
 	group, ctx := errgroup.WithContext(ctx)

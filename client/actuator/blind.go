@@ -19,7 +19,7 @@ const (
 
 // sight is what shows that orders would reach this actuator. It needs a.mu.
 type sight struct {
-	// began is when Run did, and last is when the newest slots could last be read, or else that too.
+	// began is when Run did, and last is when the newest slots could last be read.
 	began, last time.Time
 	// unread is a slot that may hold an order in force, of which the host could say nothing in each reading from unreadSince to unreadAt.
 	unread                uint64
@@ -64,7 +64,10 @@ func (a *Actuator) unseenFor() time.Duration {
 	if _, present := a.schedule.InForce(a.clock.Own()); a.settled[present] { // No order can come before the next slot.
 		a.sight.last = time.Now()
 	}
-	if a.votes() && a.sight.last != a.sight.began {
+	switch {
+	case a.sight.last.IsZero():
+		return time.Since(a.sight.began)
+	case a.votes():
 		return time.Since(a.sight.last) - rereadAfter
 	}
 	return time.Since(a.sight.last)
