@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -47,11 +48,16 @@ func (r *roamer) rowsRead(host string, run func()) int {
 	return counted.rows
 }
 
-// openInAnOutage has a open rounds that only b hears of.
-func openInAnOutage(t *testing.T, rounds int) *roamer {
+func afterAnOutage(t *testing.T, rounds int) *roamer {
 	r := newRoamer(t, nil)
 	r.want("a")
 	r.save(0, "before")
+	r.openInAnOutage(rounds)
+	return r
+}
+
+// openInAnOutage has a open rounds that only b hears of.
+func (r *roamer) openInAnOutage(rounds int) {
 	r.Host("c").Crash()
 	r.Host("d").Crash()
 	for opened := 0; opened < rounds; r.Run(2 * time.Second) {
@@ -61,13 +67,12 @@ func openInAnOutage(t *testing.T, rounds int) *roamer {
 		}
 	}
 	r.Run(10 * time.Second)
-	return r
 }
 
 func TestNoCallReadsTheBacklogOfAnOutage(t *testing.T) {
 	tooltest.Slow(t)
 	const backlog = 1000
-	r := openInAnOutage(t, backlog)
+	r := afterAnOutage(t, backlog)
 	for range backlog / 16 {
 		tooltest.Must(0, r.poll("a"))
 	}
@@ -96,7 +101,7 @@ func TestNoCallReadsTheBacklogOfAnOutage(t *testing.T) {
 
 func TestStatusCountsAllOverdueRounds(t *testing.T) {
 	tooltest.Slow(t)
-	r := openInAnOutage(t, 300)
+	r := afterAnOutage(t, 300)
 	for _, when := range []string{"before", "after"} {
 		if status, _ := r.Host("a").Node.Rounds.StatusOf(0); status.Overdue != 300 {
 			t.Errorf("%s a restart it counts %d of 300", when, status.Overdue)
@@ -117,5 +122,26 @@ func TestFollowerOnAStandbyWithNoVoteGetsATallyThatNeverCameThere(t *testing.T) 
 	r.Run(15 * time.Second)
 	if len(r.got) != 1 || r.Host("a").Node.Rounds.Known(0, slot, 1)[0].State != round.Saved {
 		t.Errorf("15 s after its links are back the follower has %q", r.got)
+	}
+}
+
+func TestFollowerIsGivenEachFailureOfALongOutageWithNoError(t *testing.T) {
+	tooltest.Slow(t)
+	r := newRoamer(t, nil)
+	r.want("e")
+	for i := range 2 * follow.FewSpans { // So that the cursor has passed slots as empty.
+		r.save(0, fmt.Sprint(i))
+	}
+	named := r.pollPastGaps("e")
+	(&roamer{Mesh: r.Mesh, t: t, interest: r.interest}).stream("e") // Its reads have the slots pledged.
+	r.openInAnOutage(400)
+	r.Host("c").Start()
+	r.Host("d").Start()
+	for range 10 {
+		r.Run(time.Minute)
+		named = named.With(r.pollPastGaps("e")...)
+	}
+	if len(named) > 0 || len(r.outcomes) != 400+2*follow.FewSpans {
+		t.Errorf("it has %d outcomes, and errors named %v", len(r.outcomes), named)
 	}
 }

@@ -59,11 +59,15 @@ func putPlace(w *wire.Writer, p place) {
 	w.Uint(p.earliest)
 	w.Int(p.begun.Milliseconds())
 	w.Int(p.dated)
+	var steps []uint64
 	last := uint64(0)
-	wire.PutList(w, p.shown, func(w *wire.Writer, slot uint64) {
-		w.Uint(slot - last)
-		last = slot
-	})
+	for _, slot := range p.shown {
+		steps, last = append(steps, slot-last), slot
+	}
+	if older := p.failures.olderSteps(); len(steps)+len(older) <= maxSpans {
+		steps = append(steps, older...)
+	}
+	wire.PutList(w, steps, (*wire.Writer).Uint)
 	wire.PutList(w, p.early, func(w *wire.Writer, e earlySlot) {
 		w.Uint(p.first - e.slot)
 		w.Bool(e.given)
@@ -124,17 +128,14 @@ func readPlace(r *wire.Reader, version byte, used int64) place {
 		}
 		*slot = r.Uint()
 	}
+	var older []interval.Span
 	p.earliest = p.first
 	if version > 1 {
 		p.earliest, p.begun = r.Uint(), time.Duration(r.Int())*time.Millisecond
 		if version > 2 {
 			p.dated = r.Int()
 		}
-		last := uint64(0)
-		p.shown = wire.List(r, maxSpans, func(r *wire.Reader) uint64 {
-			last += r.Uint()
-			return last
-		})
+		p.shown, older = readShown(r)
 		next := uint64(0)
 		p.early = wire.List(r, maxSpans, func(r *wire.Reader) earlySlot {
 			e := earlySlot{p.first - r.Uint(), r.Bool()}
@@ -161,5 +162,17 @@ func readPlace(r *wire.Reader, version byte, used int64) place {
 	if p.failures = (failures{passed: interval.Span{From: p.first, Below: end}, forgottenBelow: end, toldUntil: used}); version > 3 {
 		p.failures = readFailures(r, p.first)
 	}
+	p.failures.older = older
 	return p
+}
+
+func readShown(r *wire.Reader) (shown []uint64, older []interval.Span) {
+	steps, last := wire.List(r, maxSpans, (*wire.Reader).Uint), uint64(0)
+	for at, step := range steps {
+		if last += step; step >= pastEverySlot/2 && last >= pastEverySlot {
+			return shown, readOlder(steps[at+1:])
+		}
+		shown = append(shown, last)
+	}
+	return shown, nil
 }

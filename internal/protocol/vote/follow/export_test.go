@@ -51,3 +51,10 @@ func (f *Feed) ShowMotion(text string, slot uint64) string {
 func (f *Feed) ReadEmpty(id manifest.AuthorityID, slot uint64) bool {
 	return f.fetcher.empty(id, interval.Span{From: slot, Below: slot + 1})
 }
+
+// WithoutOlder returns a cursor that lists no more failures than one of the last release.
+func WithoutOlder(text string) string {
+	c, _ := parseCursor(text)
+	c.places[0].failures.older = nil
+	return c.String()
+}

@@ -20,7 +20,7 @@ const lookBack = 24 * time.Hour
 type lateFailures struct {
 	found []lateFailure
 	// dropped holds those for which found had no room, and droppedAt is the newest date among them.
-	dropped   interval.Span
+	dropped   interval.Set
 	droppedAt int64
 	// unread holds the slots in which the voters have said that some lie, the last of them from unreadAt.
 	unread   interval.Set
@@ -63,7 +63,7 @@ func (l *lateFailures) add(r round.Result, at int64) {
 	if l.found = append(l.found, lateFailure{&r, at}); len(l.found) > maxRemembered {
 		i := max(0, slices.IndexFunc(l.found, func(known lateFailure) bool { return known.at == 0 }))
 		if gone := l.found[i]; gone.at != 0 {
-			l.dropped, l.droppedAt = l.dropped.Hull(interval.Span{From: gone.Slot, Below: gone.Slot + 1}), max(l.droppedAt, gone.at)
+			l.dropped, l.droppedAt = l.dropped.Overstated(interval.Span{From: gone.Slot, Below: gone.Slot + 1}), max(l.droppedAt, gone.at)
 		}
 		l.found = slices.Delete(l.found, i, i+1)
 	}
@@ -113,10 +113,17 @@ func (f *Feed) lateOwed(p *place) (oldest *round.Result) {
 func (f *Feed) lateMissed(p *place) (slots interval.Span, missed bool) {
 	l, x := f.lateOf(p.authority), &p.failures
 	if l.droppedAt > x.toldUntil {
-		slots = interval.Span{From: max(l.dropped.From, x.passed.From), Below: min(l.dropped.Below, x.passed.Below)}
+		var done interval.Set
+		for _, run := range p.done {
+			done = append(done, run.Span)
+		}
+		unlisted := l.dropped.Within(x.passed).Minus(x.listed())
+		for _, run := range unlisted.Minus(unlisted.Minus(done)) {
+			slots = slots.Hull(run)
+		}
 	}
 	for _, late := range l.found {
-		if late.at > x.toldUntil && late.Slot < x.forgottenBelow && p.passedOver(late.Slot) {
+		if late.at > x.toldUntil && late.Slot < x.forgottenBelow && p.passedOver(late.Slot) && !x.has(late.Slot) {
 			slots = slots.Hull(interval.Span{From: late.Slot, Below: late.Slot + 1})
 		}
 	}

@@ -35,7 +35,6 @@ func TestFollowerThatMovesAfterFewFailuresGetsNoErrorAtALateOne(t *testing.T) {
 
 func TestFollowerThatMovesAfterManyFailuresGetsNoErrorAtALateOne(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "RA2", "errors named")
 	moveAfterFailures(t, follow.MaxFailures+4)
 }
 

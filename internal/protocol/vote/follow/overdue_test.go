@@ -13,7 +13,7 @@ import (
 
 // closeBehindManyFailures has two slots stay overdue, with a tally between them, until the follower on e has been given more
 // failures than its cursor lists. They have then just begun to close.
-func closeBehindManyFailures(t *testing.T) (r *roamer, overdue []uint64, between uint64) {
+func closeBehindManyFailures(t *testing.T, wait time.Duration) (r *roamer, overdue []uint64, between uint64) {
 	r = newRoamer(t, nil)
 	r.want("e")
 	proposeAndPoll := func(count int) {
@@ -36,36 +36,47 @@ func closeBehindManyFailures(t *testing.T) (r *roamer, overdue []uint64, between
 	if slices.ContainsFunc(overdue, r.Host("b").Node.Rounds.History.Log(0).Decided) || len(r.got) != 4 {
 		t.Fatalf("a slot has closed too soon, or the wrong rounds were saved: %q", r.got)
 	}
-	r.Run(5 * time.Second)
+	r.Run(wait)
 	r.Host("d").Start()
 	return r, overdue, between
 }
 
-func TestFollowerThatIsGivenEachLongOverdueFailureGetsNoError(t *testing.T) {
+// eachMoment has the slots begin to close at several moments, since it matters where they fall among the host's reads.
+func eachMoment(t *testing.T, check func(r *roamer, overdue []uint64, between uint64)) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "FW1", "errors named")
-	r, _, _ := closeBehindManyFailures(t)
-	if named := r.pollPastGaps("e").With(r.pollPastGaps("e")...); len(named) > 0 {
-		t.Errorf("errors named %v", named)
+	for wait := 5 * time.Second; wait < 17*time.Second; wait += 1500 * time.Millisecond {
+		check(closeBehindManyFailures(t, wait))
 	}
 }
 
-func TestGapForLongOverdueFailuresHidesNoOutcome(t *testing.T) {
-	tooltest.Slow(t)
-	r, overdue, between := closeBehindManyFailures(t)
-	r.outcomes = slices.DeleteFunc(r.outcomes, func(slot uint64) bool { return slot == between })
-	var named interval.Set
-	for range 60 {
-		if gapOf(r.poll("e")) != nil && len(named) == 0 { // As if the tally too had been overdue, and came just now.
-			r.interest.Cursor = follow.StillOwed(r.interest.Cursor, between)
-			named = r.pollPastGaps("e")
+func TestFollowerThatIsGivenEachLongOverdueFailureGetsNoError(t *testing.T) {
+	eachMoment(t, func(r *roamer, _ []uint64, _ uint64) {
+		if named := r.pollPastGaps("e").With(r.pollPastGaps("e")...); len(named) > 0 {
+			t.Errorf("errors named %v", named)
 		}
-		r.Run(time.Second)
-	}
-	if !named.Has(between) {
-		t.Errorf("errors named %v, which shows nothing of slot %d", named, between)
-	}
-	for _, slot := range append(overdue, between) {
-		r.wantOutcomeOnce(slot)
+	})
+}
+
+// Only a cursor that does not list those failures gets the error.
+func TestGapForLongOverdueFailuresHidesNoOutcome(t *testing.T) {
+	shown := false
+	eachMoment(t, func(r *roamer, overdue []uint64, between uint64) {
+		var named interval.Set
+		for range 60 {
+			r.interest.Cursor = follow.WithoutOlder(r.interest.Cursor)
+			if gapOf(r.poll("e")) != nil && len(named) == 0 { // As if the tally too had been overdue, and came just now.
+				r.outcomes = slices.DeleteFunc(r.outcomes, func(slot uint64) bool { return slot == between })
+				r.interest.Cursor = follow.StillOwed(r.interest.Cursor, between)
+				named = r.pollPastGaps("e")
+			}
+			r.Run(time.Second)
+		}
+		shown = shown || named.Has(between)
+		for _, slot := range append(overdue, between) {
+			r.wantOutcomeOnce(slot)
+		}
+	})
+	if !shown {
+		t.Error("no error named a span with the tally in it, so this shows nothing")
 	}
 }
