@@ -51,13 +51,13 @@ func (h *History) checkAfterCut(core.HostID) {
 	if now := h.env.Now(); h.wasCut && h.onThinSpur(h.env.Self) {
 		if h.wasCut = false; now >= h.cutCheckAt {
 			h.cutCheckAt = max(now+gapPause, h.cutCheckAt+checkEvery/2)
-			h.env.After(h.cutCheckAt-now, func() { h.each((*Log).copyNewest) })
+			h.env.After(h.cutCheckAt-now, func() { h.each((*Log).CopyNewest) })
 		}
 	}
 }
 
-// copyNewest asks a few peers for the rounds after this host's last.
-func (l *Log) copyNewest() {
+// CopyNewest asks a few peers for the rounds after this host's last.
+func (l *Log) CopyNewest() {
 	if since := (Span{From: max(l.keepsFrom(), l.LastDecided(l.present()+1)+1), Below: l.present() + 1}); !since.Empty() && !l.spec().Retired {
 		l.copy(since, 0)
 	}

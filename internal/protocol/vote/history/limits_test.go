@@ -113,7 +113,6 @@ func timeReadWithout(t *testing.T, dead int) {
 func TestReadWithAQuorumEndsInFiveSeconds(t *testing.T) { timeReadWithout(t, 1) }
 
 func TestReadWithNoQuorumEndsInFiveSeconds(t *testing.T) {
-	tooltest.ExpectFailure(t, "KH10", "the read took 6")
 	timeReadWithout(t, 2)
 }
 

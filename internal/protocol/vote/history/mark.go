@@ -190,6 +190,8 @@ type marks struct {
 	// shown is how far this host's operator has shown it an archive, and released how far a mark reached just after the files were checked.
 	shown, released uint64
 	receipts        map[core.HostID]receipt
+	// leftClaimed holds the Claimed mark of an ended term that each host has last shown.
+	leftClaimed map[core.HostID]rank
 
 	certifier certifier
 }
@@ -206,6 +208,7 @@ func (m *marks) held() (held []*Mark) {
 func (l *Log) loadMarks() {
 	m := &l.marks
 	m.receipts, m.certifier.alarm = map[core.HostID]receipt{}, core.NewAlarm(l.env, l.onCertifierAlarm)
+	m.leftClaimed = map[core.HostID]rank{}
 	m.unnamed, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowUnnamed)), interval.ReadSet)
 	floor, hasFloor := l.state(rowFloor)
 	terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} })
@@ -294,6 +297,11 @@ func (l *Log) Archived(slot uint64) bool {
 
 // takeMarks verifies and keeps those of a host's marks that are news, one at a time, and then calls done.
 func (h *History) takeMarks(from core.HostID, marks []*Mark, done func()) {
+	for _, m := range marks {
+		if m.Stage == Claimed && int(m.Slot.Authority) < len(h.env.Manifest().Authorities) && h.Log(m.Slot.Authority).successor(m.Slot.Term) != 0 {
+			h.Log(m.Slot.Authority).marks.leftClaimed[from] = m.rank()
+		}
+	}
 	for len(marks) > 0 && !h.isNews(marks[0]) {
 		marks = marks[1:]
 	}
@@ -320,13 +328,24 @@ func (h *History) isNews(m *Mark) bool {
 	}
 	l := h.Log(m.Slot.Authority)
 	if l.successor(m.Slot.Term) != 0 {
-		return m.Stage == Synced && (l.outranks(m) || l.asHearsay(m.rank()) > max(l.archivedBelow(), l.beforeSuccessor(m.rank())))
+		news := l.outranks(m) || l.asHearsay(m.rank()) > max(l.archivedBelow(), l.beforeSuccessor(m.rank()))
+		return news && (m.Stage == Synced || l.heldByItsVoters(m.rank()))
 	}
 	left := l.marks.excepted
 	if m.Stage == Synced {
 		left = l.marks.kept
 	}
 	return l.outranks(m) || len(left.Within(m.covers(m.Slot.Number)...)) > 0 || m.Slot.Number > l.floor()
+}
+
+// heldByItsVoters reports whether an ended term's Claimed mark has been shown by so many of its voters that no quorum will pledge a slot below it.
+// They show it under their present keys, so a thief of a third of the former ones gains nothing.
+func (l *Log) heldByItsVoters(mark rank) bool {
+	a, err := l.term(mark.term)
+	return err == nil && a.IncludesHonest(membersWhere(a, func(host core.HostID) bool {
+		shown := l.marks.leftClaimed[host]
+		return shown.term == mark.term && shown.below >= mark.below
+	}))
 }
 
 // outranks reports whether a mark should replace the one that this host shows. A Claimed one that

@@ -33,9 +33,27 @@ func (a *authority) seekAt(opened time.Time, number uint64, overdue bool) {
 	a.env.After(wait, func() {
 		sl := a.slots[number]
 		lacks := sl != nil && sl.offered == 0 && (sl.cause.Tally == nil || !sl.cause.Tally.Failed())
-		// Where hosts are short of time, rounds are late or left out, and requests would add to that.
-		if !a.behind() && a.env.Load() == core.Calm && (overdue && lacks || !overdue && sl == nil) {
+		switch {
+		case a.calm() && (overdue && lacks || !overdue && sl == nil):
 			a.history.Seek(number, overdue)
+		case !overdue && sl == nil: // An overdue round is fetched in any case.
+			a.seekOnceCalm(number)
+		}
+	})
+}
+
+// calm is false where hosts are short of time. Rounds are then late or left out, and requests would add to that.
+func (a *authority) calm() bool { return !a.behind() && a.env.Load() == core.Calm }
+
+// seekOnceCalm asks for the rounds from a slot on, unless one has been heard of by then. Its motion names those before it.
+func (a *authority) seekOnceCalm(number uint64) {
+	a.env.After(min(a.spec().Period, time.Second), func() {
+		switch {
+		case a.history.LastUsed(a.currentSlot()+1) >= number:
+		case a.calm():
+			a.history.CopyNewest()
+		default:
+			a.seekOnceCalm(number)
 		}
 	})
 }

@@ -72,3 +72,14 @@ func TestVoterWhoseLoopIsFullStillKeepsAnOutcomeThatHasCome(t *testing.T) {
 	env.Loop = fullLoop{env.Loop}
 	w.want(round.Saved, w.propose(0), time.Second)
 }
+
+func TestVoterThatMissedTheLastRoundsOfARunWhileItWasBusyAsksOnceItIsCalm(t *testing.T) {
+	w := newWorld(t, 7)
+	w.propose(0)
+	w.want(round.Saved, w.propose(0), period)
+	env := w.Hosts[6].Node.Env
+	env.LoadUntil[core.Short] = env.Now() + 4*period
+	w.swallow(quorum.CallMotion, 6)
+	w.propose(0)
+	w.want(round.Saved, w.propose(0), 5*period)
+}
