@@ -137,6 +137,8 @@ type Actuator struct {
 	// clockRuns is the moment since which the host's clock is known not to have stood still, or nil if it has not said.
 	clockRuns atomic.Pointer[time.Time]
 	hostAhead atomic.Int64
+	// unset holds the dates, by the host's last answer, from which and up to which the voters' clocks have run without being set.
+	unset atomic.Pointer[[2]time.Time]
 	// found wakes Run when an order has been added to waiting, reread has the slots read, gap has the newest rounds walked, and wanted starts a survey.
 	found, reread, gap, wanted chan struct{}
 	// trusting is closed once there is a network.

@@ -2,6 +2,7 @@ package actuator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
@@ -25,10 +26,8 @@ func (a *Actuator) Ageless(opened time.Time) bool {
 func (a *Actuator) describeHost(ctx context.Context) (*client.Identity, error) {
 	describe := a.config.Host.Describe
 	a.mu.Lock()
-	for _, w := range a.waiting {
-		if host, checks := a.config.Host.(clockChecker); checks && a.Ageless(w.Opened) {
-			describe = host.CheckClock
-		}
+	if host, checks := a.config.Host.(clockChecker); checks && a.doubtsAnAge() {
+		describe = host.CheckClock
 	}
 	a.mu.Unlock()
 	who, err := describe(ctx)
@@ -37,6 +36,7 @@ func (a *Actuator) describeHost(ctx context.Context) (*client.Identity, error) {
 	}
 	check := who.GetClockChecks()[a.config.Authority]
 	a.hostAhead.Store(int64(fromMs(check.GetAheadMs())))
+	a.unset.Store(&[2]time.Time{who.GetNow().AsTime().Add(-fromMs(check.GetUnsetMs())), who.GetNow().AsTime()})
 	if who.ClockRunMs != nil {
 		since := time.Now().Add(-fromMs(max(who.GetClockRunMs(), check.GetRunMs())))
 		if known := a.clockRuns.Load(); known == nil || since.Before(*known) {
@@ -46,19 +46,36 @@ func (a *Actuator) describeHost(ctx context.Context) (*client.Identity, error) {
 	return who, nil
 }
 
+// doubtsAnAge reports whether an order waits whose age nobody knows, or one that seemed over is in force by the clocks as they are now. It needs a.mu.
+func (a *Actuator) doubtsAnAge() bool {
+	for _, w := range a.waiting {
+		if a.Ageless(w.Opened) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(a.state.Orders, func(r *record) bool {
+		w := r.unchecked
+		return w != nil && a.clock.Latest().Before(w.Expires) && time.Since(w.found) < w.Expires.Sub(w.Opened)
+	})
+}
+
+// BorneOut reports whether an order is in force by voters whose clocks have not been set since it was opened. So if it once
+// seemed expired, the clocks here were ahead and have been put right. Clocks that are set back with the voters' revive nothing.
+func (a *Actuator) BorneOut(opened, expires time.Time) bool {
+	unset := a.unset.Load()
+	return unset != nil && unset[0].Before(opened) && opened.Before(unset[1]) && unset[1].Before(expires)
+}
+
 func fromMs(ms uint64) time.Duration { return time.Duration(min(ms, 1<<40)) * time.Millisecond }
 
 // HostAhead returns how far the host's clock is ahead of the voters', if it has said so.
 func (a *Actuator) HostAhead() time.Duration { return time.Duration(a.hostAhead.Load()) }
 
-// checkEnds takes up the orders that only seemed to be over, once the voters have found the clocks to be ahead. It is Run's own, and needs a.mu.
+// checkEnds takes up the orders that only seemed to be over, once the voters have found the clocks to be ahead, or to have been. It is Run's own, and needs a.mu.
 func (a *Actuator) checkEnds() {
 	ahead := a.HostAhead()
-	if ahead == 0 {
-		return
-	}
 	for _, r := range a.state.Orders {
-		if w := r.unchecked; w != nil {
+		if w := r.unchecked; w != nil && (ahead > 0 || a.BorneOut(w.Opened, w.Expires)) {
 			if r.end, r.unchecked = a.clock.LaterEnd(r.end, w.found, w.Opened, w.Expires, ahead), nil; time.Now().Before(r.end) {
 				r.Over, r.told, a.waiting[w.Slot], a.unsaved = false, false, w, true
 			}

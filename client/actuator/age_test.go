@@ -89,9 +89,35 @@ func TestOrderComesOnceBothClocksThatBeganAheadAreRight(t *testing.T) {
 	wantOrderOnceClocksAreRight(t, time.Hour, time.Hour, 0)
 }
 
+// asking is a host that has the voters' word on its clock only once it is asked for that.
+type asking struct{ *script }
+
+func (a asking) CheckClock(ctx context.Context) (*client.Identity, error) {
+	a.with(func() { a.asked = true })
+	return a.Describe(ctx)
+}
+
+// If the voters' clocks have just been set too, all may have been right, and have gone back.
 func TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime(t *testing.T) {
-	tooltest.ExpectFailure(t, "K3", "never comes")
-	wantOrderOnceClocksAreRight(t, time.Hour, 0, 0)
+	h := loadHistory(t)
+	for unset, want := range map[time.Duration]bool{time.Hour: true, time.Second / 2: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newTicking(t, h)
+			s.setClocks(time.Hour, time.Hour)
+			s.unsetMs = uint64(unset.Milliseconds())
+			config := s.configOn(asking{s.script})
+			config.Now = func() time.Time { return s.trueTime().Add(time.Duration(s.ownOff.Load())) }
+			r := run(t, config)
+			s.until(h.last)
+			s.send(h.last)
+			r.wantNone(time.Second)
+			s.setClocks(0, 0)
+			if want {
+				r.finish(h.last)
+			}
+			r.wantNone(time.Minute)
+		})
+	}
 }
 
 func TestOrderComesOnceBothClocksAreRightThoughTheVotersToldTheTimeAfterIt(t *testing.T) {

@@ -61,6 +61,9 @@ type script struct {
 	// clockRunMs is what the host says of its clock, if anything.
 	clockRunMs *uint64
 	aheadMs    uint64
+	// unsetMs is what the voters say once they are asked.
+	unsetMs uint64
+	asked   bool
 
 	t       *testing.T
 	network string
@@ -133,6 +136,9 @@ func (s *script) Describe(context.Context) (*client.Identity, error) {
 		who.Now = timestamppb.New(s.hostClock())
 	}
 	who.ClockRunMs, who.ClockChecks = s.clockRunMs, map[string]*qmeshv1.ClockCheck{"main": {AheadMs: s.aheadMs}}
+	if s.asked {
+		who.ClockChecks["main"].UnsetMs = s.unsetMs
+	}
 	return who, nil
 }
 

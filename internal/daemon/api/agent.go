@@ -33,6 +33,7 @@ func (s agentService) Describe(ctx context.Context, r *connect.Request[qmeshv1.D
 			a := &m.Authorities[id]
 			check := &qmeshv1.ClockCheck{
 				RunMs:   uint64(s.watch.ClockRun(manifest.AuthorityID(id)).Milliseconds()),
+				UnsetMs: uint64(s.watch.ClockUnset(manifest.AuthorityID(id)).Milliseconds()),
 				AheadMs: uint64(s.watch.ClockAhead(manifest.AuthorityID(id)).Milliseconds()),
 			}
 			if answer.ClockChecks[a.Name] = check; !a.Retired && (answer.ClockRunMs == nil || check.GetRunMs() < answer.GetClockRunMs()) {

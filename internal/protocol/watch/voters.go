@@ -13,7 +13,7 @@ import (
 // the voters, so it asks them for the time. If most of them agree with its clock, its neighbours do not overrule that.
 //
 // Nor can a host that has booted tell whether its clock stood still meanwhile, as all may after a blackout. Only voters that
-// have not booted since an order was opened know its age. So each answer also says for how long that machine has run.
+// have not booted since an order was opened know its age. So each answer also says for how long that machine has run, and its clock without being set.
 
 const (
 	purposeTime keys.Purpose = "time"
@@ -36,6 +36,20 @@ type timeCheck struct {
 	// wantedAt is when an agent last wanted the voters' word, or nil.
 	wantedAt *time.Duration
 	answers  core.Shares
+	// zero is what the wall clock last made of this host's start, and setAt when it was last seen to have been set.
+	zero  time.Time
+	setAt time.Duration
+}
+
+// unsetFor returns for how long this host's clock is known not to have been set.
+func (w *Watch) unsetFor() time.Duration {
+	c, now := &w.timeCheck, w.env.Now()
+	zero := w.env.Wall().Round(0).Add(-now)
+	if zero.Sub(c.zero).Abs() > minTolerance {
+		c.setAt = now
+	}
+	c.zero = zero
+	return now - c.setAt
 }
 
 // otherVoters returns the hosts that vote in any authority, but for this one.
@@ -55,6 +69,7 @@ func (w *Watch) uptime() time.Duration { return w.env.Boot.Uptime + w.env.Now() 
 
 func (w *Watch) askVotersTime() {
 	c, now := &w.timeCheck, w.env.Now()
+	w.unsetFor() // A step must be seen when it comes.
 	wanted := c.wantedAt != nil && now-*c.wantedAt <= 2*tick
 	if (w.SlowFromStart() == 0 && !wanted) || now < c.askedAt+c.wait {
 		return
@@ -80,6 +95,7 @@ func (w *Watch) tellTime(p core.Packet, r *wire.Reader) {
 	body.Fixed64(nonce)
 	body.Int(w.env.Wall().UnixMilli())
 	body.Uint(uint64(w.uptime().Milliseconds()))
+	body.Uint(uint64(w.unsetFor().Milliseconds()))
 	answer := w.env.Sign(purposeTime, body)
 	w.env.Routes.Reply(p, core.PortWatch, core.ClassAudit, append([]byte{kindTime}, answer.Encode()...))
 }
@@ -90,6 +106,10 @@ func (w *Watch) takeTime(data []byte) {
 	s, err := core.DecodeStatement(data, purposeTime)
 	r := wire.NewReader(s.Body)
 	nonce, theirs, run := r.Fixed64(), time.UnixMilli(r.Int()), time.Duration(min(r.Uint(), math.MaxUint32))*time.Millisecond
+	var unset time.Duration
+	if r.Left() > 0 {
+		unset = time.Duration(min(r.Uint(), math.MaxUint32)) * time.Millisecond
+	}
 	if err != nil || r.Finish() != nil || nonce != c.nonce || !c.awaited.Has(int(s.Host)) {
 		return
 	}
@@ -104,7 +124,7 @@ func (w *Watch) takeTime(data []byte) {
 	if c.told == nil {
 		c.told = map[core.HostID]toldTime{}
 	}
-	c.told[s.Host] = toldTime{askedAt: c.askedAt, date: theirs, booted: w.env.Now() - run, agrees: agrees, agreesWithNeighbours: agreesNow}
+	c.told[s.Host] = toldTime{askedAt: c.askedAt, date: theirs, booted: w.env.Now() - run, set: w.env.Now() - unset, agrees: agrees, agreesWithNeighbours: agreesNow}
 	if !agrees {
 		return
 	}

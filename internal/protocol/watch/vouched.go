@@ -9,8 +9,8 @@ import (
 
 // toldTime is a voter's last answer to a question for the time.
 type toldTime struct {
-	// askedAt and booted are by Loop.Now.
-	askedAt, booted time.Duration
+	// These are by Loop.Now. set is when its clock may last have been set.
+	askedAt, booted, set time.Duration
 	date            time.Time
 	// agrees is set if its clock was this host's, and agreesWithNeighbours if it was once they had put that right.
 	agrees, agreesWithNeighbours bool
@@ -37,6 +37,13 @@ func (w *Watch) ClockAhead(authority manifest.AuthorityID) time.Duration {
 		age := w.env.Now() - told.askedAt
 		ahead := w.env.Wall().Sub(told.date.Add(age))
 		return ahead, ahead > maxTolerance && age <= 2*slowestAsking
+	})
+}
+
+// ClockUnset returns for how long voters whose clocks agree with this host's, as it is now, have run without being set.
+func (w *Watch) ClockUnset(authority manifest.AuthorityID) time.Duration {
+	return w.vouched(authority, func(told toldTime) (time.Duration, bool) {
+		return w.env.Now() - told.set, w.env.Wall().Sub(told.date.Add(w.env.Now()-told.askedAt)).Abs() <= maxTolerance
 	})
 }
 

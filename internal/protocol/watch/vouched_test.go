@@ -58,3 +58,27 @@ func TestClockIsCalledAheadOnlyByMoreVotersThanMayLie(t *testing.T) {
 		}
 	}
 }
+
+func TestVotersTellAClockThatWasPutRightFromOneThatWasSetBackWithTheirs(t *testing.T) {
+	for _, allGoBack := range []bool{false, true} {
+		w := newWorld(t, sim.Layout("a-b a-c b-d c-d"))
+		w.Hosts[3].ClockError = time.Hour
+		for _, h := range w.Hosts {
+			if allGoBack {
+				h.ClockError = time.Hour
+			}
+		}
+		w.Run(time.Minute)
+		for _, h := range w.Hosts {
+			h.ClockError = 0
+		}
+		var unset time.Duration
+		for range 10 {
+			w.Run(time.Second)
+			w.Hosts[3].Do(func(*node.Node) { w.watches[3].CheckClock(true); unset = w.watches[3].ClockUnset(0) })
+		}
+		if (unset > time.Minute) == allGoBack {
+			t.Errorf("all went back: %v, and the voters have run unset for %v", allGoBack, unset)
+		}
+	}
+}

@@ -263,7 +263,9 @@ type ClockCheck struct {
 	// The age of an older order is not known, since all clocks may have stopped in a blackout.
 	RunMs uint64 `protobuf:"varint,1,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
 	// How far it is ahead of theirs, or 0. An order that it calls expired may then be in force once it is put right.
-	AheadMs       uint64 `protobuf:"varint,2,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
+	AheadMs uint64 `protobuf:"varint,2,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
+	// For how long voters that agree with it have run without being set, or 0. It gives the true age of a younger order, whatever it said before.
+	UnsetMs       uint64 `protobuf:"varint,3,opt,name=unset_ms,json=unsetMs,proto3" json:"unset_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *ClockCheck) GetRunMs() uint64 {
 func (x *ClockCheck) GetAheadMs() uint64 {
 	if x != nil {
 		return x.AheadMs
+	}
+	return 0
+}
+
+func (x *ClockCheck) GetUnsetMs() uint64 {
+	if x != nil {
+		return x.UnsetMs
 	}
 	return 0
 }
@@ -1684,11 +1693,12 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x10ClockChecksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.qmesh.v1.ClockCheckR\x05value:\x028\x01B\x0f\n" +
-	"\r_clock_run_ms\">\n" +
+	"\r_clock_run_ms\"Y\n" +
 	"\n" +
 	"ClockCheck\x12\x15\n" +
 	"\x06run_ms\x18\x01 \x01(\x04R\x05runMs\x12\x19\n" +
-	"\bahead_ms\x18\x02 \x01(\x04R\aaheadMs\"\xd4\x01\n" +
+	"\bahead_ms\x18\x02 \x01(\x04R\aaheadMs\x12\x19\n" +
+	"\bunset_ms\x18\x03 \x01(\x04R\aunsetMs\"\xd4\x01\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
