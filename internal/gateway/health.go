@@ -127,10 +127,22 @@ func (g *Gateway) reached(ctx context.Context, err error) bool {
 	return err == nil
 }
 
-// lookout is a source that can tell when orders may pass it by.
-type lookout interface{ Blind() error }
+// lookout is a source that can tell when orders may pass it by, and when one only seemed to have expired.
+type lookout interface {
+	Blind() error
+	BorneOut(opened, expires time.Time) bool
+}
 
 var _ lookout = (*actuator.Actuator)(nil)
+
+// borneOut reports whether the voters' clocks show an order to be in force.
+func (g *Gateway) borneOut(o *order) bool {
+	if len(g.sources) == 0 || !slices.Contains(g.authorities, o.Authority) {
+		return false
+	}
+	l, tells := g.sourceOf(o.Authority).(lookout)
+	return tells && l.BorneOut(o.Opened, o.Expires)
+}
 
 // isBlind reports whether the orders of some authority cannot be read, and logs a change from what it was.
 func (g *Gateway) isBlind(ctx context.Context, was *bool) bool {

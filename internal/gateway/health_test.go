@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
@@ -25,14 +26,35 @@ func TestAGatewayWhoseCredentialIsRefusedDoesNotLookHealthy(t *testing.T) {
 	})
 }
 
-type blindSource struct{ source }
+// looking is a source that has had no word of how far its clock is ahead.
+type looking struct {
+	untold
+	blind    error
+	borneOut bool
+}
 
-func (blindSource) Blind() error { return errors.New("too few voters answer") }
+func (l looking) Blind() error                 { return l.blind }
+func (l looking) BorneOut(_, _ time.Time) bool { return l.borneOut }
 
 func TestAGatewayThatCannotReadOrdersSaysSo(t *testing.T) {
-	g := &Gateway{log: slog.New(slog.DiscardHandler), sources: []source{blindSource{}}}
+	g := &Gateway{log: slog.New(slog.DiscardHandler), sources: []source{looking{blind: errors.New("too few voters answer")}}}
 	g.mesh.Authority = "main"
 	if was := false; !g.isBlind(t.Context(), &was) {
 		t.Error("it looks healthy")
+	}
+}
+
+func TestShedComesOnceBothClocksAreRightOnlyIfTheVotersBearItOut(t *testing.T) {
+	for borneOut, want := range map[bool][2]string{true: {"trip=1", ""}, false: {"", missed}} {
+		onBench(t, declared, func(b *bench) {
+			b.offsetClocks(time.Hour, time.Hour)
+			b.restart(0)
+			b.g.locked(func() { b.g.sources[0] = untold{b.site} })
+			b.order("shed", "30")
+			time.Sleep(2 * second)
+			b.offsetClocks(0, 0)
+			b.g.locked(func() { b.g.sources[0] = looking{untold: untold{b.site}, borneOut: borneOut} })
+			b.want(5*second, want[0], want[1])
+		})
 	}
 }

@@ -274,7 +274,7 @@ func (g *Gateway) hostAhead(authority string) time.Duration {
 
 // checkEnd works an order's end out again once the voters have found the clocks to be ahead. It needs the gateway's lock.
 func (g *Gateway) checkEnd(o *order) {
-	if ahead := g.hostAhead(o.Authority); o.unchecked && ahead > 0 {
+	if ahead := g.hostAhead(o.Authority); o.unchecked && (ahead > 0 || g.borneOut(o)) {
 		o.End, o.unchecked = g.clock.LaterEnd(o.End, o.Seen, o.Opened, o.Expires, ahead), false
 		o.Over = o.Crossed || time.Now().After(o.End)
 	}

@@ -11,7 +11,7 @@ import (
 type toldTime struct {
 	// These are by Loop.Now. set is when its clock may last have been set.
 	askedAt, booted, set time.Duration
-	date            time.Time
+	date                 time.Time
 	// agrees is set if its clock was this host's, and agreesWithNeighbours if it was once they had put that right.
 	agrees, agreesWithNeighbours bool
 }

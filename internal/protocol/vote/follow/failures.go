@@ -47,7 +47,7 @@ func (x *failures) keepOlder(slot uint64) {
 		}
 		return touches
 	})
-	x.older = append(others[max(0, len(others)+1-maxOlder):], run)
+	x.older = slices.Concat(others[max(0, len(others)+1-maxOlder):], []interval.Span{run})
 }
 
 func (x *failures) give(slot uint64, now int64) {
