@@ -21,3 +21,5 @@ It sees the same bytes as when a former quorum has been stolen and it has not he
 The host now keeps the 16 newest such tallies in memory, and passes them on beside a held listing, as no outcome. Its gateway sheds as far as its own meter asks, as on a voter.
 That alone took up to 4.7 s on the fake clock, since each read waited 6 s for the new voters. So during a wait a new read of the running slots begins each second.
 `TestOrderOfAWaitingHandoverIsOfferedInTimeOnAHostThatMissedItsRound` fails without either. They cost up to eight more of the host's 64 lookups.
+
+**It is told.** Such a host's actuator cannot verify or read the slots of the wait, which `Actuator.Blind` and `Trouble` report. The two runs above still look the same, so no further fix was tried.

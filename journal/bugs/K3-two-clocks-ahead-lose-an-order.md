@@ -1,8 +1,6 @@
 # K3: two clocks that are ahead from the start lose an order
 
-State: partly fixed
-
-Known issue (Switching): If an actuator's clock and its host's are both ahead from the start, and are put right before the voters have told the time, an order that was seen meanwhile is reported as missed.
+State: fixed
 
 Found by a model's reading of the reference, which called it a limit.
 
@@ -12,6 +10,7 @@ Found by a model's reading of the reference, which called it a limit.
   If the answer comes after the order, its end is worked out again, and stays within its length from when it was seen.
 - **Not chosen.** The neighbours' word alone. A time server that goes back reaches neighbours one by one, and would revive an order.
 - **Cost.** Such a host asks every voter, up to once a minute, while an agent runs on it.
-- **What is left.** Until the voters have answered, the two runs above look the same.
+- **If both are put right before that,** the host asks the voters then. Each says for how long its clock has not been set. If over a third agree with the host, by clocks that are unset since the order's opening, that is its true age, and it comes.
+  Clocks that go back together with the voters' still revive nothing. A voter counts from its last start.
 - **Tests.** `TestOrderComesOnceBothClocksThatBeganAheadAreRight` and `TestShedComesOnceBothClocksThatBeganAheadAreRight` fail without the fix, as do the two in which the voters answer after the order. `TestClockIsCalledAheadOnlyByMoreVotersThanMayLie` is the host's part.
-  `TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime` is expected to fail.
+  `TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime`, `TestShedComesOnceBothClocksAreRightOnlyIfTheVotersBearItOut` and `TestVotersTellAClockThatWasPutRightFromOneThatWasSetBackWithTheirs` show the second part.

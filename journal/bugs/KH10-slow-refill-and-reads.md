@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Reading history): Reads take over 5 s just after a machine fails, on busy hosts, or with no quorum. Try again.
+Known issue (late): Reads can take over 5 s on overloaded hosts, and when many list pruned rounds at once. Try again.
 
 Found by the outside check, with `qmesh-blackbox drawn --seed 206`. An archiver with an empty disk took over a minute to refill, and fell behind in its own rounds. Listings took over 20 s with archivers.
 
@@ -39,9 +39,9 @@ It lets a read take longer while most answers are slow, where it said `catching 
 
 **Left.** With archivers, the outside check's last step has 48 hosts list all pruned rounds from two archivers at once. Some listings take over its 20 s, which breaks `kept` and `all-rounds-end`, though no answer is wrong.
 Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 reads broke `readable` and most rounds failed too. That shows nothing, and it has not been run on a quiet one.
-A read that hears no quorum still takes 6 s to say `catching up`. The wide run with seed 2 in the list of open bugs (since replaced by `ExpectFailure`) has archivers, and judges `readable`.
+The wide run with seed 2 in the list of open bugs (since replaced by `ExpectFailure`) has archivers, and judges `readable`.
 
 **On real hosts,** with a dead voter, a new disk with 1,200 pruned ids could vote on a dated id after 2.1 s. One copied 4,907 rounds in 14.6, 14.6 and 9.2 s, with its start, on cores that other work filled. So 500 a second is shown only in the simulator.
 
-**Tests of what is left.** `TestReadWithNoQuorumEndsInFiveSeconds` is expected to fail, and `TestReadWithAQuorumEndsInFiveSeconds` is its control. A shorter wait would only turn slow answers into none.
+**A read with no quorum** took 6 s. On a host that is not overloaded it now ends after 4.75 s, which still allows each request three tries, and a slow answer begins that wait anew. `TestReadWithNoQuorumEndsInFiveSeconds` shows it.
 On an idle simulated ring, a failed machine alone holds up no read for that long (`TestTallyIsReadInFiveSecondsJustAfterAnyMachineFails`). The slow reads on busy hosts have no cheap test.

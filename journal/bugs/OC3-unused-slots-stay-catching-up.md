@@ -1,12 +1,11 @@
 # OC3: unused slots read `catching up` on hosts that had not pruned them
 
-State: open
+State: fixed
 
-Known issue (Reading history): After many faults, an unused slot that other hosts have pruned can read `catching up`.
+Seen by [a model-run check of the clients' record](../outside-check-7.md), and traced by a later test of history. Three of seven voters pruned while they were cut off, and their term ended before the cut healed.
 
-Seen once, by [a model-run check of the clients' record](../outside-check-7.md), in `skew` with seed 7109.
-
-At the end, 34 s after the last fault, six hosts called 14 unused slots `archived`. The other four said that no quorum had answered. All ten gave the saved tallies.
-Two of the term's seven voters had been rebuilt, and the last pruning had run during a partition and a power cut.
-
-It is not traced, and has no test. The same seed did not show it again. Nor did five of seven voters that pruned, with or without a new term.
+- **Cause.** They held a claimed mark, and pledged nothing below it, so no quorum could. The others took only synced marks of an ended term.
+- **Fix.** They take a claimed one too, once over a third of its voters have shown it under their present keys.
+- **Test.** `TestUnusedSlotIsReadThoughAMinorityPrunedAloneBeforeItsTermEnded`.
+- **Not chosen.** To take it from anyone: a thief of a third of the former keys could have old slots read `archived`. To pledge below it: those voters have forgotten their open slots there.
+- **Cost.** None was seen.

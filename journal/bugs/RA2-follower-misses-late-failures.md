@@ -2,7 +2,7 @@
 
 State: limit
 
-Known issue (Reading history): A slot that read `empty` can later read `failed`, and a follower then gets `data_loss` though it has missed nothing.
+Known issue (other): A follower gets `data_loss` for a round that fails in a slot which read `empty` over 64 failures ago. It has missed no tally.
 
 **Found by** a model-run test of the core. An opener was cut off for 30 rounds, and the voters failed them all when it came back. The follower got 16, and its host went on reading the rest as `empty`.
 A model-run check of clients' records had seen one such miss before (QJ1). Its record shows that the follower was told, by `data_loss`: its host had waited 10 s to look again, and the slot was pruned by then.
@@ -45,6 +45,6 @@ A host asks the voters where rounds have failed late, and gives a follower each 
 A host that is no voter, and never gave those failures, still cannot tell, and says that they may have been missed.
 
 **Why the rest stays.** A silent opener is dead, or is cut off with a round open. The voters see the same. Its slots must read `empty` in the first run, and that round must be marked failed in the second. Neither has a tally.
-And two followers can have one cursor, though only one was given the 65th last failure. A host that has served neither must warn both, or leave one in silence.
+A cursor lists only so many failures. Since [FW1](FW1-starved-hosts-give-followers-a-gap.md) it has 128 more runs of them, so an error for one that was given needs 64 and 128 separate later ones, and a host that has not served it.
 
-`TestFollowerThatMovesAfterManyFailuresGetsNoErrorAtALateOne` is expected to fail, and `TestFollowerThatMovesAfterFewFailuresGetsNoErrorAtALateOne` is its control.
+`TestFollowerThatMovesAfterManyFailuresGetsNoErrorAtALateOne` fails without those runs.
