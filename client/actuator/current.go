@@ -36,7 +36,20 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 	return err
 }
 
-func (a *Actuator) isJustNow(t time.Time) bool { return a.clock.Latest().Sub(t).Abs() < justNow }
+// isJustNow reports whether the host's newest rounds are news enough of the time since a date.
+func (a *Actuator) isJustNow(t time.Time) bool {
+	return a.clock.Latest().Sub(t).Abs() < justNow && a.farBy() == 0
+}
+
+// farBy returns what slow lines add to a listing on a host that does not vote, or 0 if that is little.
+func (a *Actuator) farBy() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.network == nil || a.votes() || a.readingLag() < justNow {
+		return 0
+	}
+	return a.readingLag()
+}
 
 // readSince takes the rounds since a time that are in the backlog, or are the host's newest.
 func (a *Actuator) readSince(ctx context.Context, since time.Time) error {
@@ -65,7 +78,7 @@ func (a *Actuator) surveySince(ctx context.Context, since time.Time, signed bool
 		}
 	}
 	s, err := a.awaitSurvey(ctx, from, signed)
-	if err == nil && age(s.began) > justNow { // Its answers are no newer than its question. The next has less to ask.
+	if err == nil && age(s.began) > justNow+a.farBy() { // Its answers are no newer than its question. The next has less to ask.
 		s, err = a.awaitSurvey(ctx, from, signed)
 	}
 	if err != nil {
@@ -105,6 +118,9 @@ func (a *Actuator) noWord() error {
 
 // readLatest takes the newest rounds that the host holds, back to a slot. It does not wait for the mesh, as a listing does for seconds if voters are down.
 func (a *Actuator) readLatest(ctx context.Context, from uint64) error {
+	if a.farBy() > 0 { // Such a host holds none, and would ask the mesh for each in turn. A listing is quicker.
+		return nil
+	}
 	var outcomes []*verify.Outcome
 	defer func() { a.queue(outcomes) }()
 	for slot, asked := uint64(0), 0; asked < slotsAtOnce; asked++ {
