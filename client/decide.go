@@ -28,7 +28,7 @@ const (
 var ErrNotInForce = errors.New("the tally is not in force")
 
 // ErrOvertaken means that a motion was not saved, and was not proposed again, since a later one of the same agent has had a round.
-// The last tally is the one in force, so call Decide again only if this motion should follow that one.
+// The last tally is the one in force, so the host refuses that id from now on. If this motion should follow that one, give it a new id.
 var ErrOvertaken = errors.New("the motion was overtaken")
 
 // InForce returns nil only if a result is a saved tally that may be acted on at the given time.
@@ -51,7 +51,7 @@ func InForce(r *Result, now time.Time) error {
 // the last attempt can never be saved, so its attempts never save two tallies. Voters refuse a saved id, within spec/limits.md.
 // While a round is overdue, its fate is unknown, or its tally is unconfirmed and has not expired, Decide waits, so give it a context that ends.
 // A tally that is not in force, such as that of an id which was saved long ago, comes with ErrNotInForce.
-// An agent's motions are saved in the order in which they reached its host, but for urgent ones. Where that is no longer possible, Decide returns ErrOvertaken.
+// An agent's motions are saved in the order in which they reached its host. Where that is no longer possible, as after an urgent one has gone first, Decide returns ErrOvertaken.
 func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 	result, err := a.decide(ctx, p)
 	timedOut := result == nil && errors.Is(ctx.Err(), context.DeadlineExceeded)

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
@@ -43,10 +44,17 @@ func (r *run) getsSlot(v *Verdict) {
 				}
 			}
 			due := since + twoTurns(a) + reportSlack
-			if !p.Abandoned && v.owes(r.reachesQuorum(r.partsDuring(p.Called, min(due, p.Answered)), host, a), noQuorum) {
+			if !p.Abandoned && !passed(p, calls) && v.owes(r.reachesQuorum(r.partsDuring(p.Called, min(due, p.Answered)), host, a), noQuorum) {
 				v.want(p.Number != 0 && p.Answered <= due, "%s was first in the queue of %s from %v, and at %v got slot %d. %s", p.ID, r.name(host), since, p.Answered, p.Number, p.Error)
 			}
 		}
+	})
+}
+
+// passed reports whether a proposal was refused as it must be, once an urgent one had gone ahead of it.
+func passed(p record.Proposal, calls []record.Proposal) bool {
+	return strings.HasPrefix(p.Error, "aborted") && !p.Urgent && slices.ContainsFunc(calls, func(q record.Proposal) bool {
+		return q.Urgent && q.Number != 0 && p.Called < q.Called+arrival && q.Called < p.Answered
 	})
 }
 
@@ -103,14 +111,14 @@ func (r *run) savedInTime(p record.Proposal) bool {
 	return len(said) > 0 && said[0].State == client.Saved && said[0].ID == p.ID && !said[0].Late
 }
 
-// queueOrder: of two proposals that wait on a running host, the urgent one opens first, or else the earlier.
+// queueOrder: of two proposals that wait on a running host, the earlier opens first. If only the later is urgent, the earlier never opens.
 func (r *run) queueOrder(v *Verdict) {
 	r.eachQueue(func(_ *site.Authority, host int, calls []record.Proposal) {
 		for _, p := range calls {
 			for _, q := range calls {
 				together := p.Called+arrival < q.Called && q.Called+arrival < p.Answered
 				if together && p.Number != 0 && q.Number != 0 && v.owes(r.running(host, p.Called, max(p.Answered, q.Answered)), notRunning) {
-					v.want((q.Number < p.Number) == (q.Urgent && !p.Urgent), "%v (urgent: %t) came at %v, and %v (urgent: %t) at %v", p.Round, p.Urgent, p.Called, q.Round, q.Urgent, q.Called)
+					v.want(q.Number > p.Number && (p.Urgent || !q.Urgent), "%v (urgent: %t) came at %v, and %v (urgent: %t) at %v", p.Round, p.Urgent, p.Called, q.Round, q.Urgent, q.Called)
 				}
 			}
 		}

@@ -43,7 +43,7 @@ breaker does not stand as ordered, 2 no tally was seen.`,
 	flags.StringSliceVar(&options, "options", []string{"yes", "no"}, "the options")
 	flags.BoolVar(&ordered, "ordered", false, "the options are the rising steps of an amount")
 	flags.StringVar(&amounts, "amounts", "", "ask for an amount, as FIRST:LAST:STEP, such as 0:100:5")
-	flags.BoolVar(&urgent, "urgent", false, "go ahead of this host's waiting proposals")
+	flags.BoolVar(&urgent, "urgent", false, "go ahead of this host's waiting proposals; this agent's own are then refused")
 	flags.BoolVar(&dated, "dated", false, "the question is new: add the present slot to its id, so that it waits for no history")
 	command.MarkFlagsMutuallyExclusive("amounts", "options")
 	flags.DurationVar(&validFor, "valid-for", 0, "how long after the deadline the result holds (default: as long again as a round may take)")

@@ -92,7 +92,8 @@ func (p *post) decide(ctx context.Context, dispatcher string, s *step.Step, stan
 	slot, id, err := p.put(waiting, dispatcher, s.Body(), newID(s.Notes), len(s.Open) > 0)
 	drop(nil)
 	watching.Wait()
-	if err != nil && errors.Is(context.Cause(waiting), errOutdated) {
+	// A step that a directive or a roll call has passed is planned again.
+	if err != nil && errors.Is(context.Cause(waiting), errOutdated) || connect.CodeOf(err) == connect.CodeAborted {
 		return nil, errOutdated
 	} else if err != nil {
 		return nil, err

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
@@ -40,6 +42,7 @@ func (g *Gateway) ask(ctx context.Context, host proposer, q *question) error {
 		switch stale(); {
 		case err == nil:
 			saved = g.awaitRound(ctx, host, opening, id)
+		case connect.CodeOf(err) == connect.CodeAborted: // Another question has gone ahead. ctx ends if that leaves no need for this one.
 		case waitedOut:
 			patience = min(2*patience, longestTurn)
 		case !errors.Is(err, client.ErrUncertain) || !field.Sleep(ctx, refusedPause):

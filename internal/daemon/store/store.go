@@ -230,11 +230,11 @@ func (s *Store) replay(record []byte) error {
 	return r.Finish()
 }
 
-// Mend writes what the files have lost since the last job, such as a log that was deleted. It is for a host
+// Mend writes what nobody has synced, and what the files have lost since the last job, such as a log that was deleted. It is for a host
 // that was asked to stop, and goes before Close: an incarnation that failed may have left an event half done.
-func (s *Store) Mend() { s.writeLast(false) }
+func (s *Store) Mend() { s.writeLast(len(s.unlogged) > 0) }
 
-// Finish is Mend, but also writes all that nobody has synced. It is for an incarnation that ends for a new key.
+// Finish is Mend, but writes in any case. It is for an incarnation that ends for a new key.
 func (s *Store) Finish() { s.writeLast(true) }
 
 func (s *Store) writeLast(always bool) {

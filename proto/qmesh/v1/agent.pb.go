@@ -335,7 +335,7 @@ type ProposeRequest struct {
 	Slot uint64 `protobuf:"varint,6,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Ask for an amount: the options are its steps, in rising order.
 	Ordered bool `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	// Go ahead of this host's waiting proposals that are not urgent.
+	// Go ahead of this host's waiting proposals that are not urgent. Those of the same agent are then refused.
 	Urgent        bool `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -2,7 +2,7 @@
 //
 //  1. Urgent proposals go first, and each kind in the order of arrival. One that names its slot waits for no other.
 //  2. An id keeps its place until it is saved, so a retry goes ahead of its agent's later proposals.
-//  3. It is refused once one of those has had a round, since the last order saved is the one in force.
+//  3. It is refused for good once one of those has had a round, however that got ahead, since the last order saved is the one in force.
 //  4. Nothing opens once its caller has gone.
 package intake
 
@@ -28,7 +28,7 @@ const (
 // After each of these errors nothing was opened.
 var (
 	ErrFull   = fmt.Errorf("an agent may have %d proposals waiting for one authority, and as many urgent ones", maxWaiting)
-	ErrPassed = errors.New("nothing was opened, since a later proposal of this agent has gone ahead; propose this again only if it should follow that")
+	ErrPassed = errors.New("nothing was opened, since a later proposal of this agent has gone ahead; if this one should follow that, propose it under a new id")
 	// ErrGaveUp wraps what the proposal waited for.
 	ErrGaveUp = errors.New("nothing was opened")
 	// ErrGone and ErrOvertaken follow from the Caller's methods of those names.
@@ -82,6 +82,8 @@ type Intake struct {
 	queues map[manifest.AuthorityID]*queue
 	// closed, unless nil, is why nothing more may wait.
 	closed error
+	// unsynced says that some place has been written since the last sync was asked for, and syncing that this has yet to end.
+	unsynced, syncing bool
 }
 
 // New returns a host's intake.
@@ -100,14 +102,23 @@ func (in *Intake) Add(p *Proposal) {
 	}
 	question := p.Question
 	opened, err := in.rounds.Examine(p.Authority, &question)
-	switch _, busy := errors.AsType[*round.BusyError](err); {
-	case err != nil && !busy, opened.Repeated:
+	if _, busy := errors.AsType[*round.BusyError](err); err != nil && !busy || opened.Saved {
 		p.Done(opened, err)
+		return
+	}
+	// Whatever the answer, its caller may try again.
+	q := in.queueOf(p.Authority)
+	p.place = q.placeOf(p)
+	switch {
+	case opened.Repeated:
+		q.noteRound(p.place)
+		p.Done(opened, nil)
 	case in.closed != nil:
 		p.refuse(in.closed)
 	default:
-		in.queueOf(p.Authority).add(p)
+		q.add(p)
 	}
+	in.sync()
 }
 
 func (in *Intake) queueOf(id manifest.AuthorityID) *queue {

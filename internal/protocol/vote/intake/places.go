@@ -10,13 +10,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
-// placesTable has a row for each place, by authority and arrival. If it is lost, only Decide still refuses an overtaken retry.
+// placesTable has a row for each place, by authority and arrival.
 const placesTable core.Table = "proposal-places"
 
 // maxPlaces is how many unsaved proposals of one agent a queue remembers.
-const maxPlaces = 4 * maxWaiting
+const maxPlaces = 16 * maxWaiting
 
-// line is one agent's proposals of one urgency. They are saved in the order in which they first came, since the last order saved is the one in force.
+// line is one agent's proposals of one urgency. They open in the order in which they first came.
 type line struct {
 	agent  manifest.AgentID
 	urgent bool
@@ -29,16 +29,9 @@ type place struct {
 	line
 	id      string
 	arrival uint64
-	// namesSlot says that its caller chose when it opens.
-	namesSlot bool
-	hadRound  bool
-	// passed says that it could now only be saved out of order.
+	// passed says that it could now only be saved out of order. That is final, since a try whose
+	// refusal was lost comes back looking just like one that is meant to follow.
 	passed bool
-}
-
-// yieldsTo reports whether the agent itself asked for a later proposal to open before this one.
-func (e *place) yieldsTo(later *place) bool {
-	return !e.hadRound && (e.namesSlot || later.namesSlot || later.urgent && !e.urgent)
 }
 
 // newQueue reads the places that earlier starts have left.
@@ -47,7 +40,8 @@ func newQueue(in *Intake, authority manifest.AuthorityID) *queue {
 	in.env.ScanRows(placesTable, authority, 0, func(arrival uint64, value []byte) bool {
 		r := wire.NewReader(value)
 		q.arrivals = arrival
-		e := &place{line{wire.ID[manifest.AgentID](r), r.Bool()}, r.Text(math.MaxUint16), q.arrivals, r.Bool(), r.Bool(), r.Bool()}
+		e := &place{line: line{wire.ID[manifest.AgentID](r), r.Bool()}, id: r.Text(math.MaxUint16), arrival: arrival}
+		_, _, e.passed = r.Bool(), r.Bool(), r.Bool()
 		if r.Finish() == nil {
 			q.places = append(q.places, e)
 		}
@@ -55,7 +49,7 @@ func newQueue(in *Intake, authority manifest.AuthorityID) *queue {
 	})
 	in.rounds.Results.Watch(func(r round.Result) {
 		if r.Authority == authority && r.State == round.Saved {
-			q.forget(func(e *place) bool { return e.id == r.Motion.ID })
+			q.noteSaved(r.Motion.ID)
 		}
 	})
 	return q
@@ -66,17 +60,29 @@ func (q *queue) store(e *place) {
 	wire.PutID(&w, e.agent)
 	w.Bool(e.urgent)
 	w.Text(e.id)
-	w.Bool(e.namesSlot)
-	w.Bool(e.hadRound)
+	w.Bool(false) // With these two, version 7 lets no later proposal pass unmarked either.
+	w.Bool(true)
 	w.Bool(e.passed)
 	q.env.Disk.Put(placesTable, core.RowKey(q.authority, e.arrival), w)
+	q.unsynced = true
+}
+
+// sync makes the places durable. A round that has opened meanwhile shares it, and one at a time leaves the disk to the rounds.
+func (in *Intake) sync() {
+	if !in.unsynced || in.syncing {
+		return
+	}
+	in.unsynced, in.syncing = false, true
+	in.env.Disk.Sync(func(error) { // The store tries again by itself.
+		in.syncing = false
+		in.sync()
+	})
 }
 
 func (q *queue) forget(which func(*place) bool) {
 	q.places = slices.DeleteFunc(q.places, func(e *place) bool {
 		gone := which(e)
 		if gone {
-			e.passed = false
 			q.env.Disk.Delete(placesTable, core.RowKey(q.authority, e.arrival))
 		}
 		return gone
@@ -96,27 +102,29 @@ func (q *queue) placeOf(p *Proposal) *place {
 		q.forget(func(e *place) bool { return e == own[idle] })
 	}
 	q.arrivals++
-	e := &place{line: p.line(), id: p.Question.ID, arrival: q.arrivals, namesSlot: p.Slot != 0}
+	e := &place{line: p.line(), id: p.Question.ID, arrival: q.arrivals}
 	q.places = append(q.places, e)
 	q.store(e)
 	return e
 }
 
-// noteRound marks the agent's earlier proposals that one with a new round has passed.
+// noteRound marks all that an agent gave before a proposal which has a round.
 func (q *queue) noteRound(opened *place) {
-	passes := false
 	for _, e := range q.places {
-		switch {
-		case e == opened && !e.hadRound:
-			e.hadRound = true
-		case e.agent == opened.agent && e.arrival < opened.arrival && !e.passed && !e.yieldsTo(opened):
-			e.passed, passes = true, true
-		default:
-			continue
+		if e.agent == opened.agent && e.arrival < opened.arrival && !e.passed {
+			e.passed = true
+			q.store(e)
 		}
-		q.store(e)
 	}
-	if passes {
-		q.env.Disk.Sync(func(error) {})
+	q.sync()
+}
+
+// noteSaved ends an id's places. Its round may have been another host's.
+func (q *queue) noteSaved(id string) {
+	for _, e := range q.places {
+		if e.id == id {
+			q.noteRound(e)
+		}
 	}
+	q.forget(func(e *place) bool { return e.id == id })
 }

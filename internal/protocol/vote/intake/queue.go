@@ -78,7 +78,7 @@ func (q *queue) run() {
 	wait, blocked := q.env.Manifest().Authorities[q.authority].Period, false
 	unclaimed := false
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *Proposal) (answered bool) {
-		anySlot := p.Slot == 0
+		anySlot := p.Slot == 0 && !p.place.passed // One that is passed takes no slot, and so waits for no other.
 		if anySlot && blocked && !q.givesUpOn(p) {
 			return false
 		}
@@ -114,6 +114,18 @@ func (q *queue) givesUpOn(p *Proposal) bool {
 	return !p.Patient && q.env.Now()-q.moved > time.Duration(2*len(a.Openers)+standby.MaxAhead)*a.Period+a.Deadline
 }
 
+// submit opens no round for a proposal that has been passed. Its caller may then give the order anew, so it is told only if the id is known not to be saved.
+func (q *queue) submit(p *Proposal) (round.Opened, error) {
+	if !p.place.passed {
+		return q.rounds.Submit(&p.Proposal)
+	}
+	opened, err := q.rounds.Trace(q.authority, p.Question)
+	if err == nil && !opened.Repeated {
+		err = ErrPassed
+	}
+	return opened, err
+}
+
 // try answers a proposal, or returns why it must go on waiting.
 func (q *queue) try(p *Proposal) *round.BusyError {
 	env, slot := q.env, p.Slot
@@ -130,14 +142,8 @@ func (q *queue) try(p *Proposal) *round.BusyError {
 	if p.Caller.Overtaken() {
 		return q.sendBack(p)
 	}
-	if p.place.passed {
-		// Its caller has now been told, so the next try is a new proposal.
-		q.forget(func(e *place) bool { return e == p.place })
-		p.refuse(ErrPassed)
-		return nil
-	}
 	a := &env.Manifest().Authorities[q.authority]
-	opened, err := q.rounds.Submit(&p.Proposal)
+	opened, err := q.submit(p)
 	if errors.Is(err, round.ErrAwaitsReferees) && env.Now() < startGrace {
 		err = &round.BusyError{Reason: err, RetryAfter: outcomePoll, OnlyThis: true}
 	}
@@ -151,11 +157,13 @@ func (q *queue) try(p *Proposal) *round.BusyError {
 		return busy
 	case errors.Is(err, round.ErrNotItsTurn) && p.waitsFor == nil:
 		q.rounds.ClaimNext(q.authority, p.Question.ID)
+	case opened.Saved:
+		q.forget(func(e *place) bool { return e == p.place })
 	case err == nil:
 		q.moved = env.Now()
 		q.last = lastRound{p.place, opened.Motion.Slot.Number, opened.Deadline}
+		q.noteRound(p.place)
 		if m := opened.Motion; !opened.Repeated {
-			q.noteRound(p.place)
 			env.Log.Info("round opened", siem.Proposal.By(p.Question.Proposer), "authority", a.Name, "slot", m.Slot.Number, "id", m.ID)
 		}
 	}

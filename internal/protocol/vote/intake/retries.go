@@ -27,7 +27,6 @@ type lastRound struct {
 // restorePlace gives a proposal that has just been queued the place in its line that its id had before.
 // Only that line's places change hands, so a motion that always fails holds up no other agent.
 func (q *queue) restorePlace(p *Proposal) {
-	p.place = q.placeOf(p)
 	inLine := slices.DeleteFunc(slices.Clone(q.waiting), func(other *Proposal) bool { return other.line() != p.line() })
 	slices.SortFunc(inLine, func(a, b *Proposal) int { return cmp.Compare(a.place.arrival, b.place.arrival) })
 	for i, other := range q.waiting {
@@ -67,7 +66,7 @@ func (q *queue) resume(p *Proposal) bool {
 		return old.sentBack && old.line() == p.line() && old.Question.ID == p.Question.ID
 	})
 	if at >= 0 {
-		p.queue, p.place, q.waiting[at] = q, q.waiting[at].place, p
+		p.queue, q.waiting[at] = q, p
 	}
 	return at >= 0
 }

@@ -130,7 +130,7 @@ func (o *ordering) fail(id string, urgent bool) {
 	o.Run(10 * time.Second)
 }
 
-func TestRetryNeverFollowsALaterProposalUnlessItsCallerWasTold(t *testing.T) {
+func TestRetryNeverFollowsALaterProposalThoughItsRefusalIsLost(t *testing.T) {
 	tooltest.Slow(t)
 	for variant := range 8 {
 		restoreUrgent, shedUrgent, restart := variant&1 != 0, variant&2 != 0, variant&4 != 0
@@ -144,21 +144,24 @@ func TestRetryNeverFollowsALaterProposalUnlessItsCallerWasTold(t *testing.T) {
 			o.Hosts[0].Start()
 			o.Run(6 * time.Second)
 		}
-		if retry, again := o.ask("restore", restoreUrgent), o.ask("restore", restoreUrgent); !errors.Is(retry, intake.ErrPassed) || again != nil {
+		if retry, again := o.ask("restore", restoreUrgent), o.ask("restore", restoreUrgent); !errors.Is(retry, intake.ErrPassed) || !errors.Is(again, intake.ErrPassed) {
 			t.Errorf("urgent %v then %v, restart %v: the retry got %v, and the next try %v", restoreUrgent, shedUrgent, restart, retry, again)
+		}
+		if err := o.ask("restore anew", restoreUrgent); err != nil {
+			t.Errorf("a new id got %v", err)
 		}
 	}
 }
 
-func TestUrgentProposalCostsAWaitingOneNothingAndKeepsItsRetry(t *testing.T) {
+func TestUrgentProposalKeepsItsRetryAndWhatItPassedIsRefused(t *testing.T) {
 	o := newOrdering(t)
 	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Reserve(queued(0, "routine")) })
 	o.fail("shed", true)
-	if routine, retry := o.ask("routine", false), o.ask("shed", true); routine != nil || retry != nil {
+	if routine, retry := o.ask("routine", false), o.ask("shed", true); !errors.Is(routine, intake.ErrPassed) || retry != nil {
 		t.Errorf("the earlier proposal got %v, and the urgent one's retry %v", routine, retry)
 	}
-	if kept := o.Hosts[0].Node.Proposals.Places(); len(kept) != 0 {
-		t.Errorf("%d places are kept, though all is saved", len(kept))
+	if kept := o.Hosts[0].Node.Proposals.Places(); !slices.Equal(kept, []string{"routine"}) {
+		t.Errorf("the places of %q are kept", kept)
 	}
 }
 

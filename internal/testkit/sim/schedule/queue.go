@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -28,6 +29,7 @@ type queued struct {
 	decisions []*decision
 	// savedIn holds the slot of each id.
 	savedIn map[string]uint64
+	given   int
 }
 
 // decision is one id, which its agent proposes until it is saved or refused for its order.
@@ -35,10 +37,18 @@ type decision struct {
 	host  *sim.Host
 	agent manifest.AgentID
 	id    string
-	// waitsOn is the incarnation whose answer it awaits, and slot that of its last round, or 0.
+	// Its first try is at from, and may name a slot so far ahead.
+	from   time.Duration
+	urgent bool
+	ahead  int
+	// given is its rank among the first tries, from 1.
+	given int
+	// waitsOn is the incarnation of whose answers it awaits so many, and slot that of its last round, or 0.
 	waitsOn *node.Node
+	awaited int
 	slot    uint64
-	passed  bool
+	// refused says that the host has called it passed, and passed that its caller has heard that.
+	refused, passed bool
 }
 
 func (w *world) playQueue() {
@@ -57,10 +67,14 @@ func (w *world) playQueue() {
 		w.broke("L1", "the decision %q is neither saved nor refused", q.decisions[slices.IndexFunc(q.decisions, q.undecided)].id)
 	}
 	last := map[manifest.AgentID]uint64{}
+	slices.SortFunc(q.decisions, func(a, b *decision) int { return a.given - b.given })
 	for _, d := range q.decisions {
 		slot, saved := q.savedIn[d.id]
-		if saved && (slot < last[d.agent] || d.passed) {
+		if saved && (slot < last[d.agent] || d.refused) {
 			w.broke("T3", "the decision %q is saved in slot %d, after a later one or though it was refused", d.id, slot)
+		}
+		if d.refused && !slices.ContainsFunc(q.decisions, func(later *decision) bool { return later.agent == d.agent && later.given > d.given }) {
+			w.broke("T3", "the decision %q is refused, though it was its agent's last", d.id)
 		}
 		if last[d.agent] = max(last[d.agent], slot); d.passed {
 			w.count("retries refused for their order")
@@ -86,7 +100,10 @@ func (q *queued) begin() {
 			if agent%2 == 0 {
 				id = tally.Dated(id, q.Chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(q.Now())))
 			}
-			q.decisions = append(q.decisions, &decision{host: q.Hosts[agent/2], agent: agent, id: id})
+			q.decisions = append(q.decisions, &decision{
+				host: q.Hosts[agent/2], agent: agent, id: id,
+				from: q.Now() + pick(q.random, 0, 0, upTo(q.random, 8*time.Second)), urgent: q.random.IntN(6) == 0, ahead: q.random.IntN(20),
+			})
 		}
 	}
 	q.keepProposing()
@@ -94,11 +111,12 @@ func (q *queued) begin() {
 
 func (q *queued) undecided(d *decision) bool { return q.savedIn[d.id] == 0 && !d.passed }
 
-// keepProposing proposes again, in their order, the decisions whose rounds have failed or whose host has restarted.
+// keepProposing proposes again, in any order, the decisions whose rounds have failed or whose host has restarted.
 func (q *queued) keepProposing() {
 	q.After(50*time.Millisecond, q.keepProposing)
-	for _, d := range q.decisions {
-		if !q.undecided(d) || d.waitsOn != nil && d.waitsOn == d.host.Node {
+	for _, i := range q.random.Perm(len(q.decisions)) {
+		d := q.decisions[i]
+		if !q.undecided(d) || q.Now() < d.from || d.waitsOn != nil && d.waitsOn == d.host.Node {
 			continue
 		}
 		d.host.Do(func(n *node.Node) {
@@ -106,18 +124,38 @@ func (q *queued) keepProposing() {
 			if !q.undecided(d) || d.waitsOn == n || held.State != round.Failed && held.Motion != nil && held.Motion.ID == d.id {
 				return
 			}
-			d.waitsOn = n
-			question := tally.Question{ID: d.id, Options: []string{"yes", "no"}}
-			n.Proposals.Add(&intake.Proposal{Proposal: round.Proposal{Question: question}, Agent: d.agent, Patient: true, Done: func(opened round.Opened, err error) {
-				if d.waitsOn != n {
-					q.w.broke("T3", "the proposal %q is answered twice", d.id)
-				}
-				if d.waitsOn, d.passed = nil, errors.Is(err, intake.ErrPassed); err == nil {
-					d.slot = opened.Motion.Slot.Number
-				}
-			}})
+			d.waitsOn, d.awaited = n, pick(q.random, 1, 1, 2)
+			for range d.awaited {
+				n.Proposals.Add(q.try(d, n))
+			}
 		})
 	}
+}
+
+// try makes one of a decision's proposals. Half of the refusals for its order are lost on their way.
+func (q *queued) try(d *decision, n *node.Node) *intake.Proposal {
+	p := &intake.Proposal{Agent: d.agent, Patient: true}
+	p.Question, p.Urgent = tally.Question{ID: d.id, Options: []string{"yes", "no"}}, d.urgent
+	if d.given == 0 {
+		q.given++
+		if d.given = q.given; d.ahead <= standby.MaxAhead {
+			p.Slot = n.Env.Manifest().Authorities[0].SlotAt(n.Env.Wall()) + uint64(d.ahead)
+		}
+	}
+	p.Done = func(opened round.Opened, err error) {
+		if d.waitsOn != n {
+			q.w.broke("T3", "the proposal %q is answered twice", d.id)
+		}
+		if d.awaited--; d.awaited == 0 {
+			d.waitsOn = nil
+		}
+		if errors.Is(err, intake.ErrPassed) {
+			d.refused, d.passed = true, d.passed || q.random.IntN(2) == 0
+		} else if err == nil {
+			d.slot = opened.Motion.Slot.Number
+		}
+	}
+	return p
 }
 
 // disturb stalls some hosts, splits the mesh or restarts one, and mends that.
