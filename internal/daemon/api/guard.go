@@ -65,14 +65,16 @@ func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed ro
 	}
 	defer body.finish()
 	body.enveloped = strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect+")
-	if !body.enveloped {
-		size := int(r.ContentLength)
-		if size < 0 {
-			size = body.limit
-		}
-		if err := body.expect(size); err != nil {
-			// Many clients read no answer before they have sent all, and would see only a broken connection.
-			discardBody(w, r)
+	// Many clients read no answer before they have sent all, and would see only a broken connection.
+	sent := r.Body
+	discard := func() { discardBody(w, sent) }
+	switch {
+	case body.enveloped:
+	case r.ContentLength < 0:
+		body.ReadCloser = &unsizedBody{ReadCloser: sent, meter: body, refused: discard}
+	default:
+		if err := body.expect(int(r.ContentLength)); err != nil {
+			discard()
 			return err
 		}
 	}
@@ -82,10 +84,10 @@ func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed ro
 	return nil
 }
 
-func discardBody(w http.ResponseWriter, r *http.Request) {
+func discardBody(w http.ResponseWriter, body io.Reader) {
 	for err := error(nil); err == nil; {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardWait))
-		_, err = io.CopyN(io.Discard, r.Body, discardStep)
+		_, err = io.CopyN(io.Discard, body, discardStep)
 	}
 }
 

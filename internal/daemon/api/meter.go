@@ -55,14 +55,41 @@ func (b *meteredBody) expect(size int) error {
 	if size <= smallMessage {
 		return nil
 	}
-	if err := b.hold(heldBytes, size); err != nil {
+	return b.pay(0, size)
+}
+
+// pay charges for more bytes of a message, of which some have been paid for.
+func (b *meteredBody) pay(paid, more int) error {
+	if err := b.hold(heldBytes, paid, more); err != nil {
 		return err
 	}
 	if err := b.share.wait(b.ctx); err != nil {
 		return err
 	}
-	b.share.charge(time.Duration(size) * b.price())
+	b.share.charge(time.Duration(more) * b.price())
 	return nil
+}
+
+// unsizedBody is a request that announces no size, as when it comes in chunks. It is charged as it is read.
+type unsizedBody struct {
+	io.ReadCloser
+	meter      *meteredBody
+	read, paid int
+	// refused is called before Read returns a refusal.
+	refused func()
+}
+
+func (u *unsizedBody) Read(p []byte) (int, error) {
+	n, err := u.ReadCloser.Read(p)
+	if u.read += n; n == 0 || u.read <= smallMessage || u.read > u.meter.limit { // Whoever reads refuses one that is too large.
+		return n, err
+	}
+	if refusal := u.meter.pay(u.paid, u.read-u.paid); refusal != nil {
+		u.refused()
+		return 0, refusal
+	}
+	u.paid = u.read
+	return n, err
 }
 
 func (b *meteredBody) weigh(message []byte) (err error) {
@@ -76,7 +103,7 @@ func (b *meteredBody) weigh(message []byte) (err error) {
 		return err
 	}
 	for {
-		err := b.hold(decodedBytes, weight)
+		err := b.hold(decodedBytes, 0, weight)
 		// A session carries the calls of many agents, so it is slowed and not ended.
 		if err == nil || b.method.Input() != sessionRequest {
 			return err
@@ -89,13 +116,13 @@ func (b *meteredBody) weigh(message []byte) (err error) {
 	}
 }
 
-func (b *meteredBody) hold(what resource, amount int) error {
+func (b *meteredBody) hold(what resource, has, amount int) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.finished {
 		return errGone
 	}
-	if err := b.share.take(what, amount); err != nil {
+	if err := b.share.takeMore(what, has, amount); err != nil {
 		return err
 	}
 	b.held[what] += amount
@@ -185,10 +212,11 @@ type meteredWriter struct {
 func (w meteredWriter) Write(p []byte) (int, error) {
 	if len(p) > smallMessage {
 		w.share.charge(time.Duration(len(p)) * w.price)
-		if err := w.share.take(heldBytes, len(p)); err != nil {
+		held := min(len(p), pools[heldBytes]/2) // Or a long chain of manifests could never be read.
+		if err := w.share.take(heldBytes, held); err != nil {
 			return 0, err
 		}
-		defer w.share.adjust(heldBytes, -len(p))
+		defer w.share.adjust(heldBytes, -held)
 	}
 	return w.ResponseWriter.Write(p)
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,12 +45,9 @@ func (s *Server) logRefusal(from *connection, agent, token, why string) {
 
 // logDenials is for a service that admits every role, and refuses some of its calls later.
 func (s *Server) logDenials() connect.Option {
-	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
-			response, err := next(ctx, r)
-			s.logDenial(connectionOf(ctx), callerOf(ctx), bearer(r.Header()), err)
-			return response, err
-		}
+	return connect.WithInterceptors(afterEachCall(func(ctx context.Context, _ connect.Spec, header http.Header, err error) error {
+		s.logDenial(connectionOf(ctx), callerOf(ctx), bearer(header), err)
+		return err
 	}))
 }
 

@@ -167,6 +167,7 @@ func (s *Server) watchRoutes() *http.ServeMux {
 // handlerOptions apply to every service. Compression would cost more than it saves on a local socket.
 var handlerOptions = connect.WithHandlerOptions(
 	connect.WithReadMaxBytes(maxRequest),
+	connect.WithInterceptors(namesDeadline),
 	connect.WithCompression("gzip", nil, nil),
 	connect.WithCodec(leanBinary{}),
 	connect.WithCodec(strictJSON("json")),

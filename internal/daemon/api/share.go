@@ -33,7 +33,8 @@ const (
 	fewestConnections, mostConnections = 4, 128
 )
 
-// pools is what all agents together may hold. None may hold more than is left for the others, but each may have fewestRequests.
+// pools is what all agents together may hold. Each must leave the others as much as it holds, or else a quarter of the pool.
+// But whatever those hold, it may have an equal part of half of the pool, and fewestRequests.
 var pools = [numResources]int{requests: 4096, heldBytes: 32 << 20, decodedBytes: 48 << 20}
 
 const fewestRequests = 16
@@ -102,8 +103,9 @@ type share struct {
 	// The rest is guarded by shares.mu.
 	spent        pace.Allowance
 	held, limits [numResources]int
-	agent        bool
-	reads        map[readKind]chan struct{}
+	// agents is how many the host has, or 0 if this share is not one's.
+	agents int
+	reads  map[readKind]chan struct{}
 }
 
 // readKind is reads that take turns. Those of an authority whose voters are down take long, and must hold up no other's.
@@ -143,19 +145,22 @@ func (s *share) remove() {
 func (s *share) divideConnections(agents int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.agent = true
+	s.agents = agents
 	s.limits[connections] = min(max(allConnections/agents, fewestConnections), mostConnections)
 }
 
 // take refuses if the share's limit is reached. Otherwise the caller must later give the amount back.
-func (s *share) take(what resource, amount int) error {
+func (s *share) take(what resource, amount int) error { return s.takeMore(what, 0, amount) }
+
+// takeMore is take for a message that has some already. It is judged as if it had asked for all at once.
+func (s *share) takeMore(what resource, has, amount int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var refusal error
-	switch held := s.held[what]; {
-	case held >= s.limits[what]:
+	switch {
+	case s.held[what]-has >= s.limits[what]:
 		refusal = fmt.Errorf("one credential may have %d %s at a time", s.limits[what], resourceNames[what])
-	case s.agent && pools[what] > 0 && held >= pools[what]-s.pooled[what] && (what != requests || held >= fewestRequests):
+	case s.crowdsOut(what, amount):
 		refusal = fmt.Errorf("this host's agents may have %d %s at a time, and none more than is left for the others", pools[what], resourceNames[what])
 	default:
 		s.count(what, amount)
@@ -165,9 +170,18 @@ func (s *share) take(what resource, amount int) error {
 	return connect.NewError(connect.CodeResourceExhausted, pipe.Passing{Err: refusal})
 }
 
+// crowdsOut reports whether an agent would leave the others too little if it took some more.
+func (s *share) crowdsOut(what resource, amount int) bool {
+	pool, held := pools[what], s.held[what]+amount
+	if s.agents == 0 || pool == 0 || held <= pool/2/s.agents || what == requests && held <= fewestRequests {
+		return false
+	}
+	return pool-s.pooled[what]-amount < min(held, pool/4)
+}
+
 func (s *share) count(what resource, amount int) {
 	s.held[what] += amount
-	if s.agent {
+	if s.agents > 0 {
 		s.pooled[what] += amount
 	}
 }
