@@ -12,6 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"connectrpc.com/connect"
+
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
@@ -20,6 +22,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -99,11 +102,15 @@ func TestEachCallThatIsDeniedLeavesOneEvent(t *testing.T) {
 		for _, procedure := range []string{qmeshv1connect.AgentServiceProposeProcedure, qmeshv1connect.AgentServiceVoteProcedure, qmeshv1connect.DispatchServiceOrderProcedure} {
 			hosttest.HTTP(mesh.Socket("a"), http.MethodPost, procedure, operator, `{"authority": "main"}`)
 		}
-		_, agent := mesh.Dial("a")
+		conn, agent := mesh.Dial("a")
+		reports, _ := client.Service(conn, operator, qmeshv1connect.NewDispatchServiceClient).Reports(t.Context(), connect.NewRequest(&qmeshv1.ReportsRequest{Authority: "main"}))
+		if reports.Receive() {
+			t.Error("the operator gets an agent's reports")
+		}
 		hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.AgentServiceProposeProcedure, agent, `{"authority": "main"}`)
 		_, err := mesh.Agent("a").Propose(t.Context(), &client.Proposal{Authority: "main", Id: "shed", Options: []string{"yes", "no"}})
 		time.Sleep(time.Second)
-		for by, want := range map[string]int{credential.Fingerprint(operator): 3, "a": 2} {
+		for by, want := range map[string]int{credential.Fingerprint(operator): 4, "a": 2} {
 			if got := strings.Count(log.Output(), fmt.Sprintf(`"event":"credential_refused","by":%q`, by)); got != want {
 				t.Errorf("%d events for %d refusals of %s; the last call gave %v", got, want, by, err)
 			}
