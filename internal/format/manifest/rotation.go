@@ -39,6 +39,15 @@ func (c *Chain) RotatedIn(host HostID, key keys.Public) uint64 {
 	return 0
 }
 
+// KeysOf returns the keys that a host has had in the manifests from one number to another.
+func (c *Chain) KeysOf(host HostID, from, to uint64) (had []keys.Public) {
+	given := c.hostKeys()[uint32(host)].upTo(min(to, c.latest.Number))
+	for _, one := range given[max(0, len(given.upTo(from))-1):] {
+		had = append(had, keys.Public(one.value))
+	}
+	return had
+}
+
 // Continues reports whether the machine that had a key is still in the mesh: under that key, or under one that it has rotated to.
 func (c *Chain) Continues(host HostID, key keys.Public) bool {
 	return c.latest.Active(host) && (key == c.latest.Hosts[host].Key || c.RotatedIn(host, key) != 0)

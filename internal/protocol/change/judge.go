@@ -101,7 +101,7 @@ func (j *Judge) besideLoop(done func(error), work func() error) {
 
 // ownKnowledge needs no other host.
 func (h *hearing) ownKnowledge(done func(error)) {
-	done(cmp.Or(checkGrants(&h.next.Body), CheckCulprits(h.chain, &h.next.Body, h.guilty()), h.checkOverrides()))
+	done(cmp.Or(checkGrants(&h.next.Body), CheckCulprits(h.chain, &h.next.Body, h.guilty()), h.checkEscapes(), h.checkOverrides()))
 }
 
 func (j *Judge) guilty() (findings []blame.Finding) {
@@ -115,6 +115,20 @@ func (j *Judge) guilty() (findings []blame.Finding) {
 func CheckCulprits(chain *manifest.Chain, later *manifest.Body, guilty []blame.Finding) error {
 	if err := proof.CheckRotations(chain, later, guilty); err != nil {
 		return Refusal(err.Error())
+	}
+	return nil
+}
+
+// checkEscapes refuses a term that seats a rotated cheat and needs no stop. A first one would count its vote, and a forced one would save no round.
+func (h *hearing) checkEscapes() error {
+	for id, a := range h.next.Authorities {
+		if a.Term != h.next.Number || a.ForcedFrom == 0 && id < len(h.last.Authorities) {
+			continue
+		}
+		if hosts := h.env.Escaped(&h.next.Body, &h.next.Body, manifest.AuthorityID(id)); len(hosts) > 0 {
+			return refuse("the manifest gives %s a say in %q, though there is a proof against an earlier key: "+
+				"draft again with --readmit for each once it has been cleaned, or with --revoke", h.next.HostNames(hosts), a.Name)
+		}
 	}
 	return nil
 }

@@ -177,5 +177,5 @@ func (h *History) othersSuffice(a tally.Agreement, members wire.Bits) bool {
 	if !votes {
 		return a.IsQuorum(members)
 	}
-	return agreement.Referees(a, members, nil, self)
+	return agreement.Referees(a, members, h.env.Culprits(a), self)
 }

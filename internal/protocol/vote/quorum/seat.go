@@ -32,11 +32,11 @@ func (d *Desk) SeatIn(electorate tally.Agreement) Seat {
 // SpeaksIn reports whether a host's key in a term still opens rounds and casts ballots there. A rotated one does:
 // calls and replies travel under the host's present key, which a thief of the old one lacks.
 func (d *Desk) SpeaksIn(a tally.Agreement, host core.HostID) bool {
-	if !d.env.Manifest().Active(host) || !a.Manifest.Active(host) || d.env.Standing.Quarantined(host) {
+	if !d.env.Manifest().Active(host) || !a.Manifest.Active(host) {
 		return false
 	}
-	_, _, convicted := d.env.Standing.Convicted(a.Manifest.Hosts[host].Key)
-	return !convicted
+	_, culprit := d.env.Culprit(a.Manifest, host)
+	return !culprit
 }
 
 // SignerOf returns a way to sign as this incarnation that may be used beside the loop.

@@ -171,7 +171,7 @@ func (c *closer) propose(certified *tally.ViewChange) {
 	}
 	// If a failure has not got through by now, too many others may have stopped.
 	promised := sl.promised()
-	failure.Ceded = promised.MayCede && (promised.Stopped || certified.View > 2)
+	failure.Ceded = promised.MayCede && (promised.Stopped || certified.View > 2) && !sl.auth.part.AwaitsRelease(sl.Slot)
 	call := &quorum.Call{Kind: quorum.CallEndorse, Value: &failure, View: certified.View, ViewChange: certified}
 	if c.best != nil {
 		call.Carry(c.best)

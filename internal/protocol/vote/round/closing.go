@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -179,7 +178,7 @@ func (sl *slot) obey(req request, c *quorum.Call) {
 	switch c.Kind {
 	case quorum.CallPoll:
 		if c.Answers != nil && !sl.beyondRecovery() {
-			sl.Recover(c.AsAnswers(), sl.liars())
+			sl.Recover(c.AsAnswers(), sl.env.Culprits(sl.Agreement))
 		}
 		out = sl.AnswerPoll(c.View, c.ViewChange, c.Asks())
 		wrap = &quorum.Report{Slot: sl.Slot}
@@ -187,6 +186,9 @@ func (sl *slot) obey(req request, c *quorum.Call) {
 			wrap.Lock = sl.Lock
 		}
 	case quorum.CallEndorse:
+		if c.Rank == 0 && !c.Value.Ceded && sl.auth.part.AwaitsRelease(sl.Slot) { // The next closer asks again.
+			return
+		}
 		out = sl.Endorse(c.AsProposal(), sl.promised())
 	default:
 		if c.Value.Ceded && sl.auth.terms.Next(sl.Slot.Term) == 0 { // The commitment must name the next term's manifest.
@@ -237,16 +239,6 @@ func (sl *slot) mayRaise(closer core.HostID) bool {
 	}
 	sl.closing.raises[closer] = recent
 	return may
-}
-
-// liars returns the members whose answers a recovery can do without.
-func (sl *slot) liars() (liars wire.Bits) {
-	for at, member := range sl.Members {
-		if _, _, convicted := sl.env.Standing.Convicted(sl.Manifest.Hosts[member.Host].Key); convicted {
-			liars.Add(at)
-		}
-	}
-	return liars
 }
 
 // beyondRecovery reports whether this host is an only voter that cannot know what it went on to sign. Its disk may be a backup from

@@ -5,21 +5,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // NeedsCulprit begins a voter's refusal, and the reason that the authority's hosts give while that round is open. The host's name follows.
 const NeedsCulprit = "the tally needs the ballot of quarantined host "
-
-// proofAgainst returns the proof that this host holds against a voter. A rotated one votes with its term's key, and offends with its present one.
-func (s *Service) proofAgainst(a tally.Agreement, host core.HostID) (core.Proof, bool) {
-	proof, _, held := s.env.Standing.Convicted(a.Manifest.Hosts[host].Key)
-	if !held {
-		proof, _, held = s.env.Standing.Convicted(s.env.Manifest().Hosts[host].Key)
-	}
-	return proof, held
-}
 
 // needsCulprit returns the refusal of a tally that does not stand without the hosts whose proofs this one holds now, or nil.
 func (s *Service) needsCulprit(a tally.Agreement, v *tally.Value) (refusal *quorum.Report) {
@@ -27,7 +17,7 @@ func (s *Service) needsCulprit(a tally.Agreement, v *tally.Value) (refusal *quor
 	var culprits wire.Bits
 	for member := range count.Members.All() {
 		host := a.Members[member].Host
-		if proof, held := s.proofAgainst(a, host); held {
+		if proof, held := s.env.Culprit(a.Manifest, host); held {
 			culprits.Add(member)
 			refusal = &quorum.Report{Refusal: NeedsCulprit + a.Manifest.Hosts[host].Name, Proof: new(proof)}
 		}

@@ -128,7 +128,7 @@ func (p *polling) suffice(members wire.Bits) bool {
 	helped := 0
 	var liars wire.Bits
 	if len(p.askers) > 0 {
-		liars = p.sl.liars()
+		liars = p.sl.env.Culprits(p.sl.Agreement)
 	}
 	for asker := range p.askers.All() {
 		if agreement.Referees(p.Agreement, members, liars, asker) {

@@ -40,7 +40,7 @@ func (a *authority) refereed(slot tally.Agreement, ballots wire.Bits, host core.
 		if !voted {
 			self = -1
 		}
-		if (voted && len(doubted.Members) == 1) || !agreement.Referees(doubted, answered, nil, self) {
+		if (voted && len(doubted.Members) == 1) || !agreement.Referees(doubted, answered, a.env.Culprits(doubted), self) {
 			return false
 		}
 	}

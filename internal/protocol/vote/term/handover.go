@@ -203,34 +203,12 @@ func (p *Part) onProbe(req request, c *quorum.Call) {
 // offerToStop keeps the question while this host hears its referees, since the driver's next attempt is seconds away.
 func (p *Part) offerToStop(req request, own quorum.Seat) {
 	switch {
-	case p.freesCulprit(own.Agreement) && !p.HasStopped(own.Slot):
+	case p.stopFreesCulprit(own.Agreement):
 	case p.mayStop(own):
 		p.replyOnceSynced(req, own, own.ReadyDigest(p.env.Chain, p.terms.Next(own.Slot.Term)))
 	case !p.history.Refereed(own.Slot.Number) && p.isNear(own.Agreement):
 		p.env.After(quorum.Pace(own.Agreement)/32, func() { p.offerToStop(req, own) })
 	}
-}
-
-// freesCulprit reports whether a term has a convicted key whose host has been given another, with no readmission.
-// The term then votes on without that host. No new key is shut out, so a thief of an old one can only hold the handover up.
-func (p *Part) freesCulprit(old tally.Agreement) bool {
-	return slices.ContainsFunc(slices.Concat(old.HostIDs(), old.Openers), func(host core.HostID) bool {
-		return p.escapedIn(old.Manifest, host) != 0
-	})
-}
-
-// escapedIn returns the manifest that rotated a host's key, if that key is convicted and the host still serves the authority with no readmission. Otherwise it returns 0.
-func (p *Part) escapedIn(gaveKey *manifest.Manifest, host core.HostID) uint64 {
-	newest := p.env.Manifest()
-	serves := newest.Active(host) && (newest.VotesIn(host, p.id) || slices.Contains(p.terms.Spec().Openers, host))
-	if !serves || int(host) >= len(gaveKey.Hosts) {
-		return 0
-	}
-	key := gaveKey.Hosts[host].Key
-	if _, _, convicted := p.env.Standing.Convicted(key); !convicted {
-		return 0
-	}
-	return p.env.Chain.RotatedIn(host, key)
 }
 
 // offerToStart signs once this host has copied the recent ids, so that the old term votes on meanwhile.
@@ -284,7 +262,7 @@ func (p *Part) onStop(req request, c *quorum.Call) {
 	}
 	ready := func(chain *manifest.Chain) ([]keys.Claim, error) { return c.Ready.Claims(chain, p.id, c.Slot.Term) }
 	p.desk.CheckFor(req.Caller, []quorum.Claimer{ready}, 2, func(err error) {
-		if err == nil && p.mayStop(old) {
+		if err == nil && p.mayStop(old) && !p.stopFreesCulprit(old.Agreement) { // A proof may have come since it was ready.
 			p.stop(req, old)
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
@@ -43,24 +42,6 @@ func (p *Part) forcedStart() (start tally.Slot, waits bool) {
 		}
 	}
 	return start, waits
-}
-
-// overrideFreesCulprit is freesCulprit for a forced term, which asks nobody to stop. Its own voters wait instead.
-// Any term that it would end or pass may have the convicted key.
-func (p *Part) overrideFreesCulprit(forced tally.Agreement) bool {
-	if !quorum.AwaitsStart(forced) {
-		return false
-	}
-	for term := p.terms.From(endOfTime); term != 0 && term < forced.Slot.Term; term = p.terms.Next(term) {
-		old, err := p.env.Chain.At(term)
-		if err == nil && slices.ContainsFunc(slices.Concat(forced.HostIDs(), forced.Openers), func(host core.HostID) bool {
-			rotation := p.escapedIn(old, host)
-			return rotation != 0 && rotation <= forced.Slot.Term
-		}) {
-			return true
-		}
-	}
-	return false
 }
 
 // askPassedTerms asks the voters of the terms before a forced one whether those have begun, so that its boundaries list them. It reports whether it has asked just now.

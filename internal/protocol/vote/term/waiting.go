@@ -20,6 +20,16 @@ func (p *Part) mayHaveStopped(term uint64) bool {
 	return term < p.promises.atStart && term != p.waiting.released
 }
 
+// AwaitsRelease reports whether only a restart stops this host at a slot, and the others may yet release it.
+// Were the slot ceded meanwhile, it would stay open for as long as the next term waits.
+func (p *Part) AwaitsRelease(slot tally.Slot) bool {
+	if !p.StoppedAt(slot) || p.HasStopped(slot) || p.hasStartedLater(slot) || p.Overridden(slot) {
+		return false
+	}
+	waited, _ := p.env.GetNumber(MarkTable, core.RowKey(p.id, markWaiting))
+	return waited == slot.Term && p.terms.From(endOfTime) == slot.Term
+}
+
 // voteOn notes the term in force on disk, or after a restart asks to be released. Only a host whose disk has seen that term
 // in force does so. With an empty one it cannot tell the wait from a term that ended long ago, and whose hosts are now a thief's.
 func (p *Part) voteOn() {
