@@ -228,10 +228,13 @@ func TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded(t *testing.
 	hosttest.Test(t, func(t *testing.T) {
 		body := squareBody()
 		body.Authorities[0].Period = 100 * time.Millisecond
+		body.Authorities[0].Proposers = append(body.Authorities[0].Proposers, manifest.AgentID(len(body.Agents)))
+		body.Agents = append(body.Agents, manifest.Agent{Name: "hasty"}) // What an agent's own urgent proposal passes is refused.
 		mesh := hosttest.Start(t, body)
 		mesh.AwaitReady(fourHosts...)
 		keepQuorumVoting(t, mesh)
 		conn, credential := mesh.Dial("a")
+		_, hasty := mesh.Dial("hasty")
 		ctx, cancel := context.WithCancel(hosttest.Context(t))
 		defer cancel()
 		stream, calls := client.Service(conn, credential, qmeshv1connect.NewAgentServiceClient).Session(ctx), &qmeshv1.Calls{}
@@ -239,8 +242,11 @@ func TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded(t *testing.
 		const ordinary, firstUrgent, secondUrgent, marker = 200, 200, 201, 202
 		for id := range uint64(marker) {
 			p := proposal(fmt.Sprint("motion ", id))
-			p.Urgent = id >= ordinary
-			calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: id, Credential: credential, Request: &qmeshv1.Call_Propose{Propose: p}})
+			call := &qmeshv1.Call{Id: id, Credential: credential, Request: &qmeshv1.Call_Propose{Propose: p}}
+			if id >= ordinary {
+				p.Urgent, call.Credential = true, hasty
+			}
+			calls.Calls = append(calls.Calls, call)
 		}
 		// The marker is refused at once, which shows that all proposals have come.
 		calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: marker, Credential: credential, Request: &qmeshv1.Call_Vote{Vote: &qmeshv1.VoteRequest{}}})

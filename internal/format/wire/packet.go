@@ -29,6 +29,7 @@ const (
 	PortUpgrade
 	PortAnswer
 	PortCut
+	PortPlaces
 	NumPorts
 )
 

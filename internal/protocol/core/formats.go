@@ -40,6 +40,7 @@ const (
 	PortUpgrade     = wire.PortUpgrade
 	PortAnswer      = wire.PortAnswer
 	PortCut         = wire.PortCut
+	PortPlaces      = wire.PortPlaces
 	NumPorts        = wire.NumPorts
 	ClassProof      = wire.ClassProof
 	ClassRound      = wire.ClassRound

@@ -3,7 +3,8 @@
 //  1. Urgent proposals go first, and each kind in the order of arrival. One that names its slot waits for no other.
 //  2. An id keeps its place until it is saved, so a retry goes ahead of its agent's later proposals.
 //  3. It is refused for good once one of those has had a round, however that got ahead, since the last order saved is the one in force.
-//  4. Nothing opens once its caller has gone.
+//  4. Other hosts keep copies of the places, for a host that has lost its disk or has been given another's agent.
+//  5. Nothing opens once its caller has gone.
 package intake
 
 import (
@@ -84,11 +85,21 @@ type Intake struct {
 	closed error
 	// unsynced says that some place has been written since the last sync was asked for, and syncing that this has yet to end.
 	unsynced, syncing bool
+
+	// followed is the last manifest whose proposers this host has looked at.
+	followed *manifest.Manifest
+	// inlets paces other hosts' packets, and checking counts their copies that are being verified.
+	inlets   core.Shares
+	checking int
 }
 
 // New returns a host's intake.
 func New(env *core.Env, rounds *round.Service) *Intake {
-	return &Intake{env: env, rounds: rounds, queues: map[manifest.AuthorityID]*queue{}}
+	in := &Intake{env: env, rounds: rounds, queues: map[manifest.AuthorityID]*queue{}}
+	env.Ports[core.PortPlaces] = in.receive
+	env.Started.Watch(in.followManifest)
+	env.ManifestChanged.Watch(in.followManifest)
+	return in
 }
 
 // Add answers a proposal at once if it needs no slot or could never have one, and otherwise queues it.

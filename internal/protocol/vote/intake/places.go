@@ -1,7 +1,7 @@
 package intake
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -15,6 +15,9 @@ const placesTable core.Table = "proposal-places"
 
 // maxPlaces is how many unsaved proposals of one agent a queue remembers.
 const maxPlaces = 16 * maxWaiting
+
+// maxID is more than any id's length.
+const maxID = 1 << 10
 
 // line is one agent's proposals of one urgency. They open in the order in which they first came.
 type line struct {
@@ -36,11 +39,12 @@ type place struct {
 
 // newQueue reads the places that earlier starts have left.
 func newQueue(in *Intake, authority manifest.AuthorityID) *queue {
-	q := &queue{Intake: in, authority: authority}
+	q := &queue{Intake: in, authority: authority, fronts: map[manifest.AgentID]uint64{}, recoveries: map[manifest.AgentID]*recovery{}}
+	q.loadCopies()
 	in.env.ScanRows(placesTable, authority, 0, func(arrival uint64, value []byte) bool {
 		r := wire.NewReader(value)
 		q.arrivals = arrival
-		e := &place{line: line{wire.ID[manifest.AgentID](r), r.Bool()}, id: r.Text(math.MaxUint16), arrival: arrival}
+		e := &place{line: line{wire.ID[manifest.AgentID](r), r.Bool()}, id: r.Text(maxID), arrival: arrival}
 		_, _, e.passed = r.Bool(), r.Bool(), r.Bool()
 		if r.Finish() == nil {
 			q.places = append(q.places, e)
@@ -84,39 +88,85 @@ func (q *queue) forget(which func(*place) bool) {
 		gone := which(e)
 		if gone {
 			q.env.Disk.Delete(placesTable, core.RowKey(q.authority, e.arrival))
+			q.uncopied = slices.DeleteFunc(q.uncopied, func(c entry) bool { return c.agent == e.agent && c.id == e.id })
 		}
 		return gone
 	})
 }
 
+func (q *queue) find(agent manifest.AgentID, id string) *place {
+	if at := slices.IndexFunc(q.places, func(e *place) bool { return e.agent == agent && e.id == id }); at >= 0 {
+		return q.places[at]
+	}
+	return nil
+}
+
 // placeOf returns the place that a proposal's id has, or a new one behind all others.
 func (q *queue) placeOf(p *Proposal) *place {
-	own := slices.DeleteFunc(slices.Clone(q.places), func(e *place) bool { return e.agent != p.Agent })
-	if at := slices.IndexFunc(own, func(e *place) bool { return e.id == p.Question.ID }); at >= 0 {
-		return own[at]
+	e := q.find(p.Agent, p.Question.ID)
+	if e == nil {
+		// The date puts it behind places that other hosts have yet to tell of.
+		q.arrivals = max(q.arrivals+1, uint64(max(0, q.env.Wall().UnixNano())))
+		e = q.placeAt(p.Agent, p.Question.ID, q.arrivals)
+		q.copySoon(entry{q.authority, e.agent, e.arrival, e.id})
 	}
+	e.urgent = p.Urgent
+	return e
+}
+
+// placeAt gives an id a place, unless it has an earlier one.
+func (q *queue) placeAt(agent manifest.AgentID, id string, arrival uint64) *place {
+	e := q.find(agent, id)
+	switch {
+	case e == nil:
+		q.makeRoom(agent)
+		e = &place{line: line{agent: agent}, id: id}
+	case e.arrival <= arrival:
+		return e
+	default:
+		q.forget(func(other *place) bool { return other == e })
+	}
+	at, _ := slices.BinarySearchFunc(q.places, arrival, func(e *place, arrival uint64) int { return cmp.Compare(e.arrival, arrival) })
+	for ; at < len(q.places) && q.places[at].arrival == arrival; at++ { // Another host has used that key.
+		arrival++
+	}
+	e.arrival, e.passed = arrival, e.passed || arrival < q.fronts[agent]
+	q.places, q.arrivals = slices.Insert(q.places, at, e), max(q.arrivals, arrival)
+	q.store(e)
+	if at := slices.IndexFunc(q.waiting, func(p *Proposal) bool { return p.place == e }); at >= 0 {
+		q.restorePlace(q.waiting[at])
+	}
+	return e
+}
+
+// makeRoom forgets an agent's oldest place that is not in use, if it has all that it may.
+func (q *queue) makeRoom(agent manifest.AgentID) {
+	own := slices.DeleteFunc(slices.Clone(q.places), func(e *place) bool { return e.agent != agent })
 	if len(own) >= maxPlaces {
 		idle := slices.IndexFunc(own, func(e *place) bool {
 			return !slices.ContainsFunc(q.waiting, func(other *Proposal) bool { return other.place == e })
 		})
 		q.forget(func(e *place) bool { return e == own[idle] })
 	}
-	q.arrivals++
-	e := &place{line: p.line(), id: p.Question.ID, arrival: q.arrivals}
-	q.places = append(q.places, e)
-	q.store(e)
-	return e
 }
 
 // noteRound marks all that an agent gave before a proposal which has a round.
 func (q *queue) noteRound(opened *place) {
+	if q.passAllBefore(opened.agent, opened.arrival) {
+		q.copySoon(entry{q.authority, opened.agent, opened.arrival, ""})
+	}
+	q.sync()
+}
+
+func (q *queue) passAllBefore(agent manifest.AgentID, arrival uint64) (passes bool) {
+	q.fronts[agent] = max(q.fronts[agent], arrival)
 	for _, e := range q.places {
-		if e.agent == opened.agent && e.arrival < opened.arrival && !e.passed {
-			e.passed = true
+		if e.agent == agent && e.arrival < arrival && !e.passed {
+			e.passed, passes = true, true
 			q.store(e)
 		}
 	}
-	q.sync()
+	return passes
 }
 
 // noteSaved ends an id's places. Its round may have been another host's.
@@ -127,4 +177,5 @@ func (q *queue) noteSaved(id string) {
 		}
 	}
 	q.forget(func(e *place) bool { return e.id == id })
+	q.dropCopies(func(c *copied) bool { return c.id == id })
 }

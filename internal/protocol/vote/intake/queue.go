@@ -33,6 +33,16 @@ type queue struct {
 	arrivals uint64
 	places   []*place
 	last     lastRound
+	// fronts holds the arrival before which all of an agent's ids are passed, for places that are told of late.
+	fronts     map[manifest.AgentID]uint64
+	recoveries map[manifest.AgentID]*recovery
+
+	// copies are those that this host keeps, its own too. lastRow is the key of the last.
+	copies  []*copied
+	lastRow uint64
+	// uncopied holds what it has yet to sign, and copying says that it is about to.
+	uncopied []entry
+	copying  bool
 }
 
 func (q *queue) add(p *Proposal) {
@@ -116,6 +126,9 @@ func (q *queue) givesUpOn(p *Proposal) bool {
 
 // submit opens no round for a proposal that has been passed. Its caller may then give the order anew, so it is told only if the id is known not to be saved.
 func (q *queue) submit(p *Proposal) (round.Opened, error) {
+	if !p.place.passed && q.recovering(p) {
+		return round.Opened{}, &round.BusyError{Reason: errRecovering, RetryAfter: outcomePoll}
+	}
 	if !p.place.passed {
 		return q.rounds.Submit(&p.Proposal)
 	}

@@ -30,6 +30,9 @@ type queued struct {
 	// savedIn holds the slot of each id.
 	savedIn map[string]uint64
 	given   int
+	// No decision is proposed before holdUntil.
+	holdUntil time.Duration
+	uprooted  bool
 }
 
 // decision is one id, which its agent proposes until it is saved or refused for its order.
@@ -45,6 +48,7 @@ type decision struct {
 	given int
 	// waitsOn is the incarnation of whose answers it awaits so many, and slot that of its last round, or 0.
 	waitsOn *node.Node
+	askedAt *sim.Host
 	awaited int
 	slot    uint64
 	// refused says that the host has called it passed, and passed that its caller has heard that.
@@ -84,7 +88,10 @@ func (w *world) playQueue() {
 
 func (q *queued) begin() {
 	tallies := map[uint64]keys.Hash{}
-	q.Mesh = sim.New(sim.Options{Body: sim.Layout("a-b b-c c-d d-e e-a a-c b-d"), Seed: q.w.chance, Boot: 1, Build: func(env *core.Env) *node.Node {
+	body := sim.Layout("a-b b-c c-d d-e e-a a-c b-d")
+	body.Agents = append(body.Agents, manifest.Agent{Name: "second of a"}, manifest.Agent{Name: "second of b", Host: 1})
+	body.Authorities[0].Proposers = append(body.Authorities[0].Proposers, 5, 6)
+	q.Mesh = sim.New(sim.Options{Body: body, Seed: q.w.chance, Boot: 1, Build: func(env *core.Env) *node.Node {
 		n := votingNode(env, tallies, q.w.broke)
 		n.Rounds.Results.Watch(func(r round.Result) {
 			if r.State == round.Saved {
@@ -94,14 +101,14 @@ func (q *queued) begin() {
 		return n
 	}})
 	q.Run(4*time.Second + upTo(q.random, 2*time.Second))
-	for agent := range manifest.AgentID(4) {
+	for _, agent := range []manifest.AgentID{0, 1, 5, 6} {
 		for step := range decisionsEach {
 			id := fmt.Sprintf("step %d of %d", step, agent)
 			if agent%2 == 0 {
 				id = tally.Dated(id, q.Chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(q.Now())))
 			}
 			q.decisions = append(q.decisions, &decision{
-				host: q.Hosts[agent/2], agent: agent, id: id,
+				host: q.Hosts[body.Agents[agent].Host], agent: agent, id: id,
 				from: q.Now() + pick(q.random, 0, 0, upTo(q.random, 8*time.Second)), urgent: q.random.IntN(6) == 0, ahead: q.random.IntN(20),
 			})
 		}
@@ -116,7 +123,7 @@ func (q *queued) keepProposing() {
 	q.After(50*time.Millisecond, q.keepProposing)
 	for _, i := range q.random.Perm(len(q.decisions)) {
 		d := q.decisions[i]
-		if !q.undecided(d) || q.Now() < d.from || d.waitsOn != nil && d.waitsOn == d.host.Node {
+		if !q.undecided(d) || q.Now() < max(d.from, q.holdUntil) || d.waitsOn != nil && d.waitsOn == d.askedAt.Node {
 			continue
 		}
 		d.host.Do(func(n *node.Node) {
@@ -124,7 +131,7 @@ func (q *queued) keepProposing() {
 			if !q.undecided(d) || d.waitsOn == n || held.State != round.Failed && held.Motion != nil && held.Motion.ID == d.id {
 				return
 			}
-			d.waitsOn, d.awaited = n, pick(q.random, 1, 1, 2)
+			d.askedAt, d.waitsOn, d.awaited = d.host, n, pick(q.random, 1, 1, 2)
 			for range d.awaited {
 				n.Proposals.Add(q.try(d, n))
 			}
@@ -132,9 +139,25 @@ func (q *queued) keepProposing() {
 	}
 }
 
+// atHome is a caller that may propose only at its agent's host.
+type atHome struct {
+	*node.Node
+	agent manifest.AgentID
+}
+
+func (atHome) Gone() bool      { return false }
+func (atHome) Overtaken() bool { return false }
+
+func (c atHome) Allowed() error {
+	if c.Env.Manifest().Agents[c.agent].Host != c.Env.Self {
+		return errors.New("the agent has moved")
+	}
+	return nil
+}
+
 // try makes one of a decision's proposals. Half of the refusals for its order are lost on their way.
 func (q *queued) try(d *decision, n *node.Node) *intake.Proposal {
-	p := &intake.Proposal{Agent: d.agent, Patient: true}
+	p := &intake.Proposal{Agent: d.agent, Patient: true, Caller: atHome{n, d.agent}}
 	p.Question, p.Urgent = tally.Question{ID: d.id, Options: []string{"yes", "no"}}, d.urgent
 	if d.given == 0 {
 		q.given++
@@ -158,10 +181,10 @@ func (q *queued) try(d *decision, n *node.Node) *intake.Proposal {
 	return p
 }
 
-// disturb stalls some hosts, splits the mesh or restarts one, and mends that.
+// disturb stalls some hosts, splits the mesh or restarts one, and mends that. Once in a schedule a host may lose its disk or an agent.
 func (q *queued) disturb() {
 	hit, lasting := pick(q.random, q.Hosts[:1], q.Hosts[1:2], q.Hosts[2:], q.Hosts[:2]), upTo(q.random, 6*time.Second)
-	switch q.random.IntN(3) {
+	switch fault := q.random.IntN(5); fault {
 	case 0:
 		for _, h := range hit {
 			h.Pause()
@@ -170,9 +193,41 @@ func (q *queued) disturb() {
 	case 1:
 		q.Partition(hit[0].ID, hit[len(hit)-1].ID)
 		defer q.Heal()
+	case 2, 3:
+		if !q.uprooted {
+			q.uproot(hit[0], fault == 2)
+		}
 	default:
 		hit[0].Crash()
 		defer hit[0].Start()
 	}
 	q.Run(lasting)
+}
+
+// uproot gives a host a new disk, or moves an agent. Agents give nothing new for a while before, since copies of their places take time.
+func (q *queued) uproot(h *sim.Host, losesDisk bool) {
+	const copiesTake = 3 * time.Second
+	q.uprooted, q.holdUntil = true, q.Now()+copiesTake
+	q.Run(copiesTake)
+	if losesDisk {
+		h.Crash()
+		h.Disk = sim.NewDisk()
+		h.Start()
+		return
+	}
+	last := q.Chain.Latest()
+	draft := last.Next(sim.Epoch.Add(q.Now()), "")
+	draft.Agents[5].Host = 2
+	draft.SetTerms(last)
+	longer, err := q.Sign(q.Chain, draft, q.Hosts[2])
+	if err != nil {
+		panic(err)
+	}
+	q.Hosts[2].Install(longer)
+	q.Run(time.Second)
+	for _, d := range q.decisions {
+		if d.agent == 5 {
+			d.host = q.Hosts[2]
+		}
+	}
 }

@@ -1,0 +1,176 @@
+package intake
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// pageCopies is how many places a keeper sends in one answer.
+const pageCopies = 6
+
+var errRecovering = errors.New("this host is asking others for the order of the agent's earlier proposals")
+
+// recovery fetches an agent's places from the keepers, since its host may have lost them, or never have had them.
+type recovery struct {
+	// An id that is dated after this slot is new.
+	slot uint64
+	// after holds, for each keeper that has yet to send its last page, the arrival up to which it has.
+	after map[core.HostID]uint64
+	// checking holds the keepers whose page is being verified.
+	checking wire.Bits
+	// heard is when it first asked, or last got a full page. Silent keepers are awaited only for a while from then, or any one could stop the agent.
+	heard time.Duration
+}
+
+// followManifest begins a recovery for each proposer that is new to this incarnation, and gives new keepers their copies.
+func (in *Intake) followManifest() {
+	env, last := in.env, in.followed
+	m := env.Manifest()
+	if in.followed = m; env.NoStore || last == nil && env.FirstStart && m.Number == 1 {
+		return
+	}
+	for at, a := range m.Authorities {
+		id := manifest.AuthorityID(at)
+		for _, agent := range a.Proposers {
+			isHere := func(m *manifest.Manifest) bool { return m.Agents[agent].Host == env.Self }
+			switch {
+			case a.Retired || !isHere(m):
+			case last == nil:
+				in.queueOf(id).recover(agent, keepersIn(m, id))
+			case int(agent) < len(last.Agents) && !isHere(last):
+				in.queueOf(id).recover(agent, append(slices.Concat(keepersIn(m, id), keepersIn(last, id)), last.Agents[agent].Host))
+			}
+		}
+		if q := in.queues[id]; q != nil && last != nil && !slices.Equal(keepersIn(last, id), keepersIn(m, id)) {
+			for _, c := range q.copies {
+				if c.statement.Host == env.Self {
+					q.send(c, 0)
+				}
+			}
+		}
+	}
+}
+
+func (q *queue) recover(agent manifest.AgentID, keepers []core.HostID) {
+	env := q.env
+	r := &recovery{slot: env.Manifest().Authorities[q.authority].SlotAt(env.Wall()), after: map[core.HostID]uint64{}}
+	q.recoveries[agent] = r
+	// A disk holds all that came before its last place.
+	var known uint64
+	for _, e := range q.places {
+		if e.agent == agent {
+			known = e.arrival
+		}
+	}
+	for _, c := range q.copies {
+		if c.agent == agent && (c.id == "" || c.arrival > known) {
+			q.adopt(c)
+		}
+	}
+	for _, keeper := range keepers {
+		if keeper != env.Self && env.Manifest().Active(keeper) {
+			r.after[keeper] = known
+		}
+	}
+	askAll := func() {
+		r.heard = env.Now()
+		for _, keeper := range slices.Sorted(maps.Keys(r.after)) {
+			q.ask(agent, r, keeper, 0)
+		}
+	}
+	if env.CatchUp.Complete() {
+		askAll()
+	} else { // Until then this host may be the one that is cut off.
+		env.CatchUp.Done.Watch(askAll)
+	}
+}
+
+func (q *queue) ask(agent manifest.AgentID, r *recovery, keeper core.HostID, tries int) {
+	after := r.after[keeper]
+	q.env.Routes.Send(keeper, core.PortPlaces, core.ClassRound, packet(kindAsk, entry{q.authority, agent, after, ""}))
+	q.env.After(firstRepeat<<tries, func() {
+		if now, awaited := r.after[keeper]; awaited && now == after && q.recoveries[agent] == r && tries+1 < maxTries {
+			q.ask(agent, r, keeper, tries+1)
+		}
+	})
+}
+
+// recovering reports whether a proposal may have a place that the keepers have yet to tell of.
+func (q *queue) recovering(p *Proposal) bool {
+	r := q.recoveries[p.Agent]
+	if r == nil || len(r.after) == 0 || tally.DateOf(p.Question.ID) > r.slot {
+		return false
+	}
+	return !q.env.CatchUp.Complete() || q.env.Now() < r.heard+firstRepeat+q.env.Manifest().Authorities[q.authority].Deadline/2
+}
+
+// page answers a question with the agent's word of what is passed, and its next places.
+func (q *queue) page(asked entry) []byte {
+	var own []*copied
+	for _, c := range q.copies {
+		if c.agent == asked.agent && (c.id == "" || c.arrival > asked.arrival) {
+			own = append(own, c)
+		}
+	}
+	slices.SortFunc(own, func(a, b *copied) int {
+		return cmp.Or(cmp.Compare(min(len(a.id), 1), min(len(b.id), 1)), cmp.Compare(a.arrival, b.arrival))
+	})
+	w := packet(kindPage, asked)
+	wire.PutList(&w, own[:min(len(own), pageCopies)], func(w *wire.Writer, c *copied) { w.Bytes(c.statement.Encode()) })
+	return w
+}
+
+// takePage ends a keeper's part with the first page that is not full, or not true.
+func (q *queue) takePage(keeper core.HostID, asked entry, body *wire.Reader) {
+	r := q.recoveries[asked.agent]
+	if r == nil || r.checking.Has(int(keeper)) {
+		return
+	}
+	sound := true
+	copies := wire.List(body, pageCopies, func(r *wire.Reader) *copied {
+		c, ok := decodeCopy(slices.Clone(r.Bytes(core.MaxPayload)))
+		sound = sound && ok && c.authority == q.authority && c.agent == asked.agent
+		return c
+	})
+	if after, awaited := r.after[keeper]; !awaited || after != asked.arrival || body.Finish() != nil || !sound {
+		return
+	}
+	r.checking.Add(int(keeper))
+	chain := q.env.Chain
+	q.env.Work(core.Background, func() {
+		copies = slices.DeleteFunc(copies, func(c *copied) bool { return !c.signedAtHome(chain) })
+	}, func() {
+		r.checking.Remove(int(keeper))
+		for _, c := range copies {
+			q.adopt(c)
+		}
+		if delete(r.after, keeper); len(copies) == pageCopies && copies[pageCopies-1].arrival > asked.arrival {
+			r.after[keeper], r.heard = copies[pageCopies-1].arrival, q.env.Now()
+			q.ask(asked.agent, r, keeper, 0)
+		}
+	})
+}
+
+// adopt takes in a verified copy, unless its signer is known to have been an intruder's.
+func (q *queue) adopt(c *copied) {
+	signer := c.statement.Host
+	key, _, _ := q.env.Chain.KeyAt(c.statement.Manifest, signer)
+	if _, _, convicted := q.env.Standing.Convicted(key); convicted || q.env.Manifest().Hosts[signer].Revoked {
+		return
+	}
+	q.arrivals = max(q.arrivals, c.arrival)
+	if c.id == "" {
+		q.passAllBefore(c.agent, c.arrival)
+	} else {
+		q.placeAt(c.agent, c.id, c.arrival)
+	}
+	q.sync()
+}

@@ -1,0 +1,114 @@
+package intake_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func (o *ordering) restartOn(disk *sim.Disk) {
+	o.Hosts[0].Crash()
+	o.Hosts[0].Disk = disk
+	o.Hosts[0].Start()
+}
+
+// passRestore has "restore" refused for its slot, so that it leaves no trace in the history, and then saves "shed".
+func (o *ordering) passRestore() {
+	o.give(o.inSlot(0, queued(0, "restore")), queued(0, "shed"))
+	o.Run(5 * time.Second)
+}
+
+func TestPassedProposalIsRefusedOnANewOrOldDisk(t *testing.T) {
+	tooltest.Slow(t)
+	for _, old := range []bool{false, true} {
+		o, disk := newOrdering(t), sim.NewDisk()
+		if old {
+			disk = o.Hosts[0].Disk.Copy()
+		}
+		o.passRestore()
+		for _, keeper := range o.Hosts[1:] {
+			keeper.Crash()
+			keeper.Start()
+			o.Run(5 * time.Second)
+		}
+		o.restartOn(disk)
+		o.wantPassed(o.ask("restore", false))
+		if err := o.ask("next", false); err != nil {
+			t.Errorf("a new id is told %v", err)
+		}
+		o.wantSaved([]string{"shed", "next"}, "restore")
+	}
+}
+
+func TestWaitingProposalsKeepTheirOrderThoughTheDiskIsLost(t *testing.T) {
+	tooltest.Slow(t)
+	o := newOrdering(t)
+	var ids []string
+	var first, again []*intake.Proposal
+	for i := range 14 { // They fill several pages.
+		ids = append(ids, fmt.Sprint(i))
+		first, again = append(first, queued(0, ids[i])), append([]*intake.Proposal{queued(0, ids[i])}, again...)
+	}
+	o.give(first...)
+	o.Run(500 * time.Millisecond)
+	o.restartOn(sim.NewDisk())
+	o.give(again...)
+	o.Run(30 * time.Second)
+	o.wantSaved(ids)
+}
+
+func TestPassedProposalIsRefusedAtItsAgentsNextHost(t *testing.T) {
+	tooltest.Slow(t)
+	for _, next := range []manifest.HostID{1, 3} { // Only the first has been a keeper.
+		o := newOrdering(t)
+		o.passRestore()
+		last := o.Chain.Latest()
+		draft := last.Next(sim.Epoch.Add(o.Now()), "")
+		draft.Agents[0].Host, draft.Authorities[0].Openers = next, []manifest.HostID{1, 2, 3}
+		draft.Authorities[0].Voters = draft.Authorities[0].Voters[1:]
+		draft.SetTerms(last)
+		o.Hosts[1].Install(tooltest.Must(o.Sign(o.Chain, draft, o.Hosts[1])))
+		o.Run(10 * time.Second)
+		o.Hosts[0], o.Hosts[next] = o.Hosts[next], o.Hosts[0]
+		o.wantPassed(o.ask("restore", false))
+	}
+}
+
+func TestKeeperCannotHaveAnIDRefused(t *testing.T) {
+	tooltest.Slow(t)
+	o := newOrdering(t)
+	o.Hosts[1].Do(func(n *node.Node) { // It signs places for an agent that is not its own.
+		n.Proposals.Reserve(queued(0, "shed"))
+		n.Proposals.Add(queued(0, "made up"))
+	})
+	o.Run(10 * time.Second)
+	o.restartOn(sim.NewDisk())
+	if err := o.ask("shed", false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDeadKeeperHoldsUpNoFreshIDAndAnotherOnlyBriefly(t *testing.T) {
+	tooltest.Slow(t)
+	o := &ordering{Mesh: sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d a-e c-d d-e"), Seed: 1}), t: t}
+	o.Run(6 * time.Second)
+	o.Hosts[1].Crash()
+	o.restartOn(o.Hosts[0].Disk)
+	o.Run(4 * time.Second)
+	for _, id := range []string{tally.Dated("fresh", o.inSlot(0, queued(0, "")).Slot), "undated"} {
+		p, answer := queued(0, id), errNoAnswer
+		p.Done = func(_ round.Opened, err error) { answer = err }
+		o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Add(p) })
+		if o.Run(2 * time.Second); answer != nil {
+			t.Errorf("%s is told: %v", id, answer)
+		}
+	}
+}
