@@ -159,7 +159,7 @@ func (c atHome) Allowed() error {
 func (q *queued) try(d *decision, n *node.Node) *intake.Proposal {
 	p := &intake.Proposal{Agent: d.agent, Patient: true, Caller: atHome{n, d.agent}}
 	p.Question, p.Urgent = tally.Question{ID: d.id, Options: []string{"yes", "no"}}, d.urgent
-	if d.given == 0 {
+	if d.given == 0 && p.Caller.Allowed() == nil {
 		q.given++
 		if d.given = q.given; d.ahead <= standby.MaxAhead {
 			p.Slot = n.Env.Manifest().Authorities[0].SlotAt(n.Env.Wall()) + uint64(d.ahead)
