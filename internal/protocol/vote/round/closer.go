@@ -169,9 +169,9 @@ func (c *closer) propose(certified *tally.ViewChange) {
 	if failure.Saved() {
 		failure.Tally = nil
 	}
-	// If a failure has not got through by now, too many others may have stopped.
+	// A ceded slot stays open until the next term runs. So a failure is tried for as long as nobody is known to have stopped.
 	promised := sl.promised()
-	failure.Ceded = promised.MayCede && (promised.Stopped || certified.View > 2) && !sl.auth.part.AwaitsRelease(sl.Slot)
+	failure.Ceded = promised.MayCede && (promised.Stopped && !sl.auth.part.AwaitsRelease(sl.Slot) || sl.closing.othersStopped && certified.View > 2)
 	call := &quorum.Call{Kind: quorum.CallEndorse, Value: &failure, View: certified.View, ViewChange: certified}
 	if c.best != nil {
 		call.Carry(c.best)
@@ -212,6 +212,7 @@ func (c *closer) onRefusal(member int, report *quorum.Report) {
 		c.onRecord(member, report.Record)
 	}
 	c.refusers.Add(member)
+	sl.closing.othersStopped = sl.closing.othersStopped || report.Refusal == handingOver
 	wait := quorum.Pace(sl.Agreement) / 2 << min(c.call.View-1, maxDoublings)
 	if !sl.quorumWithout(c.refusers) {
 		wait = 0

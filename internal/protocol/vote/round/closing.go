@@ -57,6 +57,8 @@ type closing struct {
 	blamedAt time.Duration
 	// told is set once this host, as a closer, has passed on an outcome that a voter had.
 	told bool
+	// othersStopped is set once a voter has refused it a step, and said that it has left the term.
+	othersStopped bool
 }
 
 func (c *closing) putOff(closer core.HostID, call func()) {
@@ -207,7 +209,11 @@ func (sl *slot) obey(req request, c *quorum.Call) {
 	case agreement.Restarted:
 		sl.refuse(req, &quorum.Report{Nonce: sl.Nonce()})
 	case agreement.Overtaken, agreement.Forbidden:
-		sl.refuse(req, &quorum.Report{Evidence: sl.Evidence})
+		report := &quorum.Report{Evidence: sl.Evidence}
+		if c.Kind == quorum.CallEndorse && sl.auth.part.StoppedAt(sl.Slot) {
+			report.Refusal = handingOver
+		}
+		sl.refuse(req, report)
 	}
 }
 

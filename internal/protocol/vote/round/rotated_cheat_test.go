@@ -127,8 +127,8 @@ func TestProofAgainstAKeyOfAnEndedTermHoldsUpNoLaterHandover(t *testing.T) {
 
 func TestRebootBesideACulpritStopsNoRoundWhileAHandoverWaits(t *testing.T) {
 	tooltest.Slow(t)
-	for variant := range 4 {
-		w, rotated, rebooted := growing(t, sim.Cheap, nothingElse), variant%2 == 1, 1+variant/2
+	for variant := range 8 {
+		w, rotated, rebooted := growing(t, sim.Cheap, nothingElse), variant%2 == 1, 1+variant/2%2
 		if rotated {
 			w.rekeyAndStart(3, false)
 		}
@@ -139,6 +139,11 @@ func TestRebootBesideACulpritStopsNoRoundWhileAHandoverWaits(t *testing.T) {
 		slot := w.propose(0)
 		w.Run(period / 4)
 		w.restart(rebooted, nil)
+		// The first closers may also get nowhere, so that the views rise.
+		w.tap = func(_ core.HostID, call *quorum.Call) bool {
+			return variant < 4 || call.Kind != quorum.CallEndorse || call.View > 2
+		}
+		w.Run(20 * time.Second)
 		w.tap = nil
 		w.Run(time.Minute)
 		if state := w.known(0, slot).State; state != round.Saved && state != round.Failed {
