@@ -12,8 +12,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"connectrpc.com/connect"
-
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
@@ -22,7 +20,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -103,7 +100,7 @@ func TestEachCallThatIsDeniedLeavesOneEvent(t *testing.T) {
 			hosttest.HTTP(mesh.Socket("a"), http.MethodPost, procedure, operator, `{"authority": "main"}`)
 		}
 		conn, agent := mesh.Dial("a")
-		reports, _ := client.Service(conn, operator, qmeshv1connect.NewDispatchServiceClient).Reports(t.Context(), connect.NewRequest(&qmeshv1.ReportsRequest{Authority: "main"}))
+		reports, _ := client.Service(conn, operator, qmeshv1connect.NewDispatchServiceClient).Reports(t.Context(), connect.NewRequest(&qmeshv1.ReportsRequest{}))
 		if reports.Receive() {
 			t.Error("the operator gets an agent's reports")
 		}

@@ -44,7 +44,7 @@ func (s agentService) Describe(ctx context.Context, r *connect.Request[qmeshv1.D
 			}
 			if who.proposesTo(a) && !a.Retired {
 				answer.ProposesTo = append(answer.ProposesTo, a.Name)
-				answer.PresentSlots[a.Name] = a.SlotAt(n.Env.Wall())
+				answer.PresentSlots[a.Name] = n.Rounds.FreshDate(manifest.AuthorityID(id))
 			}
 		}
 		return answer, nil

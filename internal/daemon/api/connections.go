@@ -40,6 +40,7 @@ type door struct {
 type connection struct {
 	net.Conn
 	knocker
+	program
 	// remote says that it is under TLS, and so may cross a network, which can hide that the caller has hung up.
 	remote bool
 	// pinged says that it speaks HTTP/2.
@@ -67,7 +68,7 @@ func (d *door) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	d.accepted.Spend(time.Since(d.strangers.began), acceptGap)
-	c := &connection{Conn: inner, door: d, knocker: knocker{writing: make(chan struct{}, 1), aliveAt: time.Now()}}
+	c := &connection{Conn: inner, door: d, knocker: knocker{writing: make(chan struct{}, 1), aliveAt: time.Now()}, program: program{connected: time.Now()}}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.payer.Store(d.strangers)
 	expiry := time.AfterFunc(probation, c.closeIfUnowned)

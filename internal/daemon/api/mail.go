@@ -35,6 +35,10 @@ func (s mailService) Send(ctx context.Context, request *connect.Request[qmeshv1.
 		var err error
 		batch.Prompt = true
 		batch.To, err = findAgent(n.Env.Manifest(), request.Msg.GetTo())
+		if err == nil && !s.successors.admit(connectionOf(ctx), &batch, n.Env.Now()) {
+			done(nil, errSucceeded)
+			return
+		}
 		if err == nil {
 			batch.Stream, batch.First, err = n.Mailbox.Send(batch)
 		}

@@ -213,7 +213,8 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 			return mailError(err)
 		}
 		for _, batch := range batches {
-			if e.over() {
+			if e.over() || !e.successors.admit(e.conn, &batch, n.Env.Now()) {
+				e.passed.Store(true)
 				return errOvertaken
 			}
 			e.port.Send(batch)

@@ -69,13 +69,14 @@ func (all *loopPipes) tick(env *core.Env) {
 type loopPipe struct {
 	mailReader
 	encoder
-	all     *loopPipes
-	open    *openExchange
-	senders *senders
-	socket  socket.Polled
-	share   *share
-	again   *core.Alarm
-	listed  bool // in loopPipes.busy
+	all        *loopPipes
+	open       *openExchange
+	senders    *senders
+	successors successors
+	socket     socket.Polled
+	share      *share
+	again      *core.Alarm
+	listed     bool // in loopPipes.busy
 	// interrupted says that its last turn has left some of what it had read, and goesOn that the loop is to give it another.
 	interrupted, goesOn bool
 	// Until busyUntil its requests wait for the tick.
@@ -116,7 +117,7 @@ func (s mailService) serveOnLoop(ctx context.Context, open *openExchange, early 
 	defer polled.Close()
 	defer context.AfterFunc(conn.life, polled.Close)()
 	who := callerOf(ctx)
-	p := &loopPipe{all: &s.pipes, open: open, senders: &s.senders, socket: polled, share: who.share, agents: map[string]mailbox.AgentID{}}
+	p := &loopPipe{all: &s.pipes, open: open, senders: &s.senders, successors: s.successors, socket: polled, share: who.share, agents: map[string]mailbox.AgentID{}}
 	p.unread, p.buffer = slices.Clone(early), make([]byte, pipe.KeptBytes)
 	s.loop.Do(func(n *node.Node) {
 		p.mailReader = mailReader{node: n, agent: who.agent, fail: func(err error) { p.sayLast(mailError(err)) }}
@@ -355,6 +356,7 @@ func (p *loopPipe) takeBatch(data []byte) error {
 	}
 	if err == nil {
 		p.open.noteSending(p.senders)
+		p.successors.admit(p.open.conn, &b.Batch, 0) // A local caller's batch is only noted.
 		p.port.Send(b.Batch)
 		return nil
 	}

@@ -14,7 +14,9 @@ func TestGreedyAgentsLeaveEachOtherOneItsPart(t *testing.T) {
 			return s
 		}
 		for range agents - 1 {
-			for greedy := join(); greedy.take(heldBytes, size) == nil; {
+			greedy := join()
+			for refusal := error(nil); refusal == nil; {
+				refusal = greedy.take(heldBytes, size)
 			}
 		}
 		if held := all.pooled[heldBytes]; held < size || held > pools[heldBytes]*3/2 {

@@ -192,7 +192,6 @@ func TestSendThatANetworkHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
 func TestSendThatAProxyHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()
-	tooltest.ExpectFailure(t, "XE9", `got 2 messages, and "open" last`)
 	holdUpASend(t, time.Second)
 }
 

@@ -97,15 +97,16 @@ type Server struct {
 	diskDays *float64          // How long the disk lasts, if that is known and finite.
 	troubles map[string]string // By setting.
 	// An agent comes back from its proposals with Describe.
-	described comebacks
-	senders   senders
+	described  comebacks
+	senders    senders
+	successors successors
 }
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s := &Server{loop: loop, sure: make(chan struct{}), shares: newShares(), troubles: map[string]string{}}
 	s.exchanges.open, s.described = map[manifest.AgentID][]*openExchange{}, comebacks{}
-	s.senders.latest = map[manifest.AgentID]sender{}
+	s.senders.latest, s.successors = map[manifest.AgentID]sender{}, successors{}
 	s.keyFile.folder, s.keyFile.secret = folder, secret
 	book, err := credential.Load(folder, secret)
 	if err != nil {

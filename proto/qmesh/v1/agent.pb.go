@@ -133,7 +133,7 @@ type DescribeResponse struct {
 	VotesFor []string `protobuf:"bytes,4,rep,name=votes_for,json=votesFor,proto3" json:"votes_for,omitempty"`
 	// The authorities to which the caller may propose on this host.
 	ProposesTo []string `protobuf:"bytes,5,rep,name=proposes_to,json=proposesTo,proto3" json:"proposes_to,omitempty"`
-	// The present slot of each of those, by the host's clock.
+	// The present slot of each of those, by the host's clock, or the next if the host has started too late to use it.
 	PresentSlots map[string]uint64 `protobuf:"bytes,6,rep,name=present_slots,json=presentSlots,proto3" json:"present_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The host's clock.
 	Now *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=now,proto3" json:"now,omitempty"`

@@ -155,3 +155,20 @@ func TestVotersFollowNoMotionBeforeItsIDsDate(t *testing.T) {
 		t.Error("it casts a ballot")
 	}
 }
+
+func TestIDThatIsDatedAsAHostStartsOnANewDiskIsSavedBesideADeadVoter(t *testing.T) {
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	w.Hosts[3].Crash()
+	w.nextSlot()
+	w.restart(0, sim.NewDisk())
+	w.Run(period / 10)
+	q := question(tally.Dated("shed", w.Hosts[0].Node.Rounds.FreshDate(0)))
+	w.Run(10 * period)
+	w.nextSlot()
+	opened, err := w.try(0, q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.want(round.Saved, opened.Motion.Slot.Number, period)
+}

@@ -70,6 +70,20 @@ func (a *authority) offerDate(id string) string {
 	return fmt.Sprintf("if the question is new, ask it under a dated id, such as %q", tally.Dated(name, a.currentSlot()+1))
 }
 
+// FreshDate returns the slot with which to date a new id. That is the present one, unless this host has started
+// within it, and so can neither open it nor speak for its ids.
+func (s *Service) FreshDate(id manifest.AuthorityID) uint64 {
+	spec := &s.env.Manifest().Authorities[id]
+	present := spec.SlotAt(s.env.Wall())
+	if s.env.Presence.MayVote(spec.SlotStart(present)) {
+		return present
+	}
+	if recall := s.History.Log(id).Recall(tally.Dated("", present), s.Terms.Of(id).At(present)); recall.Kept && recall.Doubts == 0 {
+		return present
+	}
+	return present + 1
+}
+
 // AwaitsReferees reports whether this host votes in an authority's term in force, and could sign no stop there for want of its referees.
 func (s *Service) AwaitsReferees(id manifest.AuthorityID) bool {
 	a := s.authorities[id]

@@ -30,19 +30,19 @@ func seat(agents ...manifest.AgentID) func(*manifest.Body) {
 	return func(b *manifest.Body) { b.Authorities[0].Voters = agents }
 }
 
-func (w *world) rekeyAndStart(host int, readmitted bool) {
-	w.Rekey(w.Hosts[host], w.Hosts[0], readmitted)
-	w.Hosts[host].Start()
+func (w *world) rekeyLiar(readmitted bool) {
+	w.Rekey(w.Hosts[3], w.Hosts[0], readmitted)
+	w.Hosts[3].Start()
 }
 
-// wantVoteOf checks, after a minute, whether a tally counts a host.
-func (w *world) wantVoteOf(host core.HostID, want bool) {
+// wantLiarsVote checks, after a minute, whether a tally counts host 3.
+func (w *world) wantLiarsVote(want bool) {
 	w.t.Helper()
 	w.Run(time.Minute)
 	got := w.want(round.Saved, w.propose(0), 2*period, 0)
-	member, seated := sure(tally.Of(w.Hosts[0].Chain, got.Record.Slot)).Member(host)
+	member, seated := sure(tally.Of(w.Hosts[0].Chain, got.Record.Slot)).Member(3)
 	if counted := seated && got.Count.Members.Has(member); counted != want {
-		w.t.Errorf("term %d counts host %d: %t", got.Record.Slot.Term, host, counted)
+		w.t.Errorf("term %d counts the cheat: %t", got.Record.Slot.Term, counted)
 	}
 }
 
@@ -53,25 +53,25 @@ func (w *world) showProof(proof core.Proof) {
 func TestQueuedManifestGivesARotatedCheatNoVoteInTheTermBetween(t *testing.T) {
 	w := cheatsWorld(t)
 	w.convict(3)
-	w.rekeyAndStart(3, false)
-	w.wantVoteOf(3, false)
+	w.rekeyLiar(false)
+	w.wantLiarsVote(false)
 	for _, h := range w.Hosts[5:] {
 		h.Crash()
 	}
 	w.publish(0, seat(0, 1, 2, 4, 5, 6, 7, 8))
-	w.wantVoteOf(3, false)
+	w.wantLiarsVote(false)
 }
 
 func TestRotatedCheatThatOneTermLeftOutGetsNoVoteUntilItIsReadmitted(t *testing.T) {
 	w := cheatsWorld(t)
 	w.convict(3)
 	w.publish(0, seat(0, 1, 2, 4))
-	w.wantVoteOf(3, false)
-	w.rekeyAndStart(3, false)
+	w.wantLiarsVote(false)
+	w.rekeyLiar(false)
 	w.publish(0, seat(0, 1, 2, 3, 4))
-	w.wantVoteOf(3, false)
-	w.rekeyAndStart(3, true)
-	w.wantVoteOf(3, true)
+	w.wantLiarsVote(false)
+	w.rekeyLiar(true)
+	w.wantLiarsVote(true)
 }
 
 // The proof comes between the voters' readiness and the call to stop.
@@ -83,28 +83,28 @@ func TestVoterThatWasReadySignsNoStopOnceItHoldsTheProof(t *testing.T) {
 		asked = asked || call.Kind == quorum.CallMayStop
 		return call.Kind != quorum.CallMayStart
 	}
-	w.rekeyAndStart(3, false)
+	w.rekeyLiar(false)
 	w.RunUntil(time.Minute, func() bool { return asked })
 	w.Run(100 * time.Millisecond)
 	w.showProof(proof)
 	w.Run(100 * time.Millisecond)
 	w.tap = nil
-	w.wantVoteOf(3, false)
+	w.wantLiarsVote(false)
 }
 
 // Its first key is clean, so only the proof against the second keeps it out of the term in force.
 func TestProofAgainstAKeyBetweenTwoRotationsEndsAVote(t *testing.T) {
 	w := cheatsWorld(t)
 	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallMayStop }
-	w.rekeyAndStart(3, false)
-	w.wantVoteOf(3, true)
+	w.rekeyLiar(false)
+	w.wantLiarsVote(true)
 	proof := w.proofUnderNewestKey(3)
-	w.rekeyAndStart(3, false)
+	w.rekeyLiar(false)
 	w.Run(period)
 	w.showProof(proof)
-	w.wantVoteOf(3, false)
+	w.wantLiarsVote(false)
 	w.tap = nil
-	w.wantVoteOf(3, false)
+	w.wantLiarsVote(false)
 }
 
 func (w *world) proofUnderNewestKey(host int) core.Proof {
@@ -116,12 +116,12 @@ func (w *world) proofUnderNewestKey(host int) core.Proof {
 func TestProofAgainstAKeyOfAnEndedTermHoldsUpNoLaterHandover(t *testing.T) {
 	w := cheatsWorld(t)
 	proof := w.proofAgainst(3)
-	w.rekeyAndStart(3, false)
-	w.wantVoteOf(3, true)
+	w.rekeyLiar(false)
+	w.wantLiarsVote(true)
 	w.showProof(proof)
 	w.Run(period)
 	w.publish(0, changeRules)
-	w.wantVoteOf(3, true)
+	w.wantLiarsVote(true)
 	w.wantTerm(3)
 }
 
@@ -130,7 +130,7 @@ func TestRebootBesideACulpritStopsNoRoundWhileAHandoverWaits(t *testing.T) {
 	for variant := range 8 {
 		w, rotated, rebooted := growing(t, sim.Cheap, nothingElse), variant%2 == 1, 1+variant/2%2
 		if rotated {
-			w.rekeyAndStart(3, false)
+			w.rekeyLiar(false)
 		}
 		w.Run(10 * time.Second)
 		w.showProof(w.proofUnderNewestKey(3))

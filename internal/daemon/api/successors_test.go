@@ -1,0 +1,36 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func TestLivingProgramLosesAtMostOneTryToANewerOne(t *testing.T) {
+	for variant := range 8 {
+		http2, reconnects, session := variant&1 != 0, variant&2 != 0, uint64(variant&4)
+		all := successors{}
+		connect := func() *connection {
+			time.Sleep(time.Microsecond)
+			c := &connection{remote: true, program: program{connected: time.Now()}}
+			c.pinged.Store(http2)
+			return c
+		}
+		send := func(c *connection, session, number uint64) bool {
+			payloads := tooltest.Must(mailbox.Pack([][]byte{{byte(number)}}))
+			return all.admit(c, &mailbox.Batch{Stream: mailbox.Stream{To: 1, Session: session}, First: number, Payloads: payloads}, 0)
+		}
+		old := connect()
+		if !send(connect(), 0, 100) || send(old, session, 1) || http2 && send(old, session, 2) {
+			t.Errorf("variant %d: a batch that may be a dead program's has followed its successor's", variant)
+		}
+		if reconnects {
+			old = connect()
+		}
+		if !send(connect(), 0, 101) || !send(old, session, 1) {
+			t.Errorf("variant %d: the repeat is sent back too, since a heartbeat has passed it", variant)
+		}
+	}
+}
