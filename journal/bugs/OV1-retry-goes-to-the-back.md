@@ -22,6 +22,8 @@ The refusal ends the id's place, so the next try is a new proposal.
 It costs a small row until the id is saved, and a sync only when a proposal passes another. Version 6 ignores the table.
 `Decide` does not read the slots before every retry: it would refuse once, and the host a second time.
 
+[A later design](../order-of-proposals.md) makes the refusal final, ends the exceptions, and copies the places to other hosts.
+
 **Tests.** `TestProposalIsRefusedOnceALaterOneHasPassedItsOverdueRound` has the fault of the former expected failure, which wanted all eight saved. It wants one refused, and seven in order.
 Its control, `TestProposalsAreSavedInTheirOrderThoughRoundsFail`, allows no refusal.
-Also `TestRetryNeverFollowsALaterProposalUnlessItsCallerWasTold`, `TestRetryOvertakesNoOtherAgent` and `TestDecideLetsNoRetryFollowALaterMotionThatItsHostHasForgotten`.
+Also `TestRetryNeverFollowsALaterProposalThoughItsRefusalIsLost`, `TestRetryOvertakesNoOtherAgent` and `TestDecideLetsNoRetryFollowALaterMotionThatItsHostHasForgotten`.

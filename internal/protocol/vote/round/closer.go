@@ -169,9 +169,11 @@ func (c *closer) propose(certified *tally.ViewChange) {
 	if failure.Saved() {
 		failure.Tally = nil
 	}
-	// A ceded slot stays open until the next term runs. So a failure is tried for as long as nobody is known to have stopped.
+	// If a failure has not got through by now, too many others may have stopped.
+	// But a ceded slot stays open until the next term runs, so there must be some sign of a handover.
 	promised := sl.promised()
-	failure.Ceded = promised.MayCede && (promised.Stopped && !sl.auth.part.AwaitsRelease(sl.Slot) || sl.closing.othersStopped && certified.View > 2)
+	handsOver := sl.closing.othersStopped || sl.auth.terms.Starts().Last().Term > sl.Slot.Term
+	failure.Ceded = promised.MayCede && (promised.Stopped && !sl.auth.part.AwaitsRelease(sl.Slot) || handsOver && certified.View > 2)
 	call := &quorum.Call{Kind: quorum.CallEndorse, Value: &failure, View: certified.View, ViewChange: certified}
 	if c.best != nil {
 		call.Carry(c.best)

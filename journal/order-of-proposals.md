@@ -1,0 +1,37 @@
+# The order of one agent's proposals
+
+**The problem.** Version 7 kept a place for each unsaved id, and refused a passed one once. Model-run tests got an older "restore" saved last in six ways:
+a restart ([IC1](bugs/IC1-restart-reorders-waiting-proposals.md)), a lost refusal, two tries at once, a named slot, `urgent`, and a move.
+
+**The rule.** An id is passed once any that its agent gave later has a round. It then never opens. There are no exceptions, and the mark is never taken back.
+
+## When may a passed id be proposed again?
+
+| Option | Verdict |
+| --- | --- |
+| After one refusal, as in version 7 | A caller whose refusal was lost sends the same bytes as one that means to follow |
+| After a minute | A caller that was cut off for longer gets through. A timeout would become an answer |
+| Once the caller confirms the refusal | Only the Go library could, and a second process that tries the same id has heard nothing |
+| **Never. The order is given again under a new id** | Works for any client. A program that proposed the same id again must change |
+
+Since the caller may now give the order anew, the host says `aborted` only once it has caught up, and has looked the id up.
+
+## Where are the places kept?
+
+| Option | Verdict |
+| --- | --- |
+| On the host's disk, synced | Needed, but a lost disk or a move forgets them |
+| Worked out from an id's date, and the agent's rounds since | Says nothing of an undated id that never opened. It also refuses ids that were dated early and given late |
+| In the motion that passes them | Changes the evidence, which version 7 must still read |
+| **Also on keepers:** the authority's first three voters and first two openers | Needs no change to clients or evidence |
+
+The agent's host signs each copy. Unsigned ones would let a keeper have any id refused that it can guess.
+A place is copied 50 ms after its arrival if it is still unsaved, and no round waits for that.
+A host asks the keepers when it has caught up, and when an agent moves to it. Ids that are undated, or dated before then, wait for the answers.
+They wait for a silent keeper for half a second and half a deadline. To wait for good would let one dead host stop an agent.
+
+**Left:** [OP1](bugs/OP1-order-is-forgotten-beyond-its-copies.md).
+
+## Cost
+
+COSTS
