@@ -106,6 +106,10 @@ func draftOutlook(ctx context.Context, w io.Writer, host *target, chain *manifes
 		fmt.Fprintf(w, "\nWHAT THIS DRAFT WOULD STOP IS NOT KNOWN: %s\n", printable(err.Error()))
 		return survey.StoppedBy(was, draft, survey.Condition{})
 	}
+	bundle, err := ask(ctx, host, agentService, agentCalls.Export, &qmeshv1.ExportRequest{})
+	if err = cmp.Or(err, live.AddHandovers(bundle)); err != nil {
+		fmt.Fprintf(w, "\nWHETHER A HANDOVER WAITS IS NOT KNOWN: %s\n", printable(err.Error()))
+	}
 	live.print(w)
 	outage := survey.WhatIf(draft, live.Condition, nil)
 	stuck := survey.CannotHandOver(was, draft, live.Condition)

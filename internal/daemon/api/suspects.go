@@ -38,8 +38,9 @@ func (s operatorService) Suspects(ctx context.Context, r *connect.Request[qmeshv
 		return nil, err
 	}
 	var m *manifest.Manifest
+	var boundaries [][]byte
 	answer, err := onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.SuspectsResponse, error) {
-		m = n.Env.Manifest()
+		m, boundaries = n.Env.Manifest(), n.Rounds.Terms.Boundaries()
 		return s.survey(n).suspectList(names)
 	})
 	if err != nil {
@@ -55,7 +56,7 @@ func (s operatorService) Suspects(ctx context.Context, r *connect.Request[qmeshv
 		}
 		view.Impact = &qmeshv1.Impact{Unknown: answer.GetDoubt()}
 		if host, _ := m.HostByName(view.GetName()); doubt == nil {
-			if view.Impact, err = s.impact(ctx, m, condition, host); err != nil {
+			if view.Impact, err = s.impact(ctx, m, boundaries, condition, host); err != nil {
 				return nil, err
 			}
 		}
@@ -177,22 +178,28 @@ func (s survey) addSuspicion(view *qmeshv1.HostView, host core.HostID) {
 // impacts holds the last that were worked out. Its lock also has callers take turns.
 type impacts struct {
 	sync.Mutex
-	// mesh names the manifest and the condition that they are for.
+	// mesh names the manifest, the handovers and the condition that they are for.
 	mesh string
 	kept map[core.HostID]whatif.Impact
 }
 
-func (s *Server) impact(ctx context.Context, m *manifest.Manifest, c whatif.Condition, host core.HostID) (*qmeshv1.Impact, error) {
+func (s *Server) impact(ctx context.Context, m *manifest.Manifest, boundaries [][]byte, c whatif.Condition, host core.HostID) (*qmeshv1.Impact, error) {
 	all := &s.impacts
 	all.Lock()
 	defer all.Unlock()
-	if mesh := fmt.Sprintf("%d %q", m.Number, c); mesh != all.mesh || len(all.kept) >= keptImpacts {
+	if mesh := fmt.Sprint(m.Number, c, boundaries); mesh != all.mesh || len(all.kept) >= keptImpacts {
 		all.mesh, all.kept = mesh, map[core.HostID]whatif.Impact{}
 	}
 	impact, known := all.kept[host]
 	if !known {
 		near := func(id manifest.AuthorityID) bool { return scope.Of(m).Ring(scope.Reach{Authority: id}).Has(host) }
-		var err error
+		export, err := agentService{s}.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+		if err != nil {
+			return nil, err
+		}
+		if err := c.AddHandovers(export.Msg); err != nil {
+			return nil, err
+		}
 		impact, err = await(ctx, s, func(n *node.Node, done func(whatif.Impact, error)) {
 			var found whatif.Impact
 			n.Env.Work(core.Lengthy, func() { found = whatif.ImpactOf(m, c, host, near) }, func() { done(found, nil) })

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // ConditionOf returns the mesh as a host's status shows it, or says why that host cannot know it.
@@ -49,4 +52,38 @@ func ConditionOf(status *qmeshv1.StatusResponse) (c Condition, err error) {
 		return c, nil
 	}
 	return Condition{}, fmt.Errorf("host %s does not know which hosts are down or quarantined, since %s: ask another, or again later", status.GetHost(), why)
+}
+
+// AddHandovers takes the handovers that wait from a host's export of its manifests.
+func (c *Condition) AddHandovers(export *qmeshv1.Bundle) error {
+	chain, err := manifest.NewChain(keys.Standard, export.GetManifests()...)
+	if err != nil {
+		return err
+	}
+	network, err := verify.Open(chain.Latest().NetworkID().String(), export.GetManifests()...)
+	if err != nil {
+		return err
+	}
+	if err := network.Learn(export.GetBoundaries()...); err != nil {
+		return err
+	}
+	c.Outgoing = map[string][]*manifest.Body{}
+	for id, a := range chain.Latest().Authorities {
+		for _, term := range chain.Terms(manifest.AuthorityID(id)) {
+			if term < network.Begun(a.Name) || !network.Waiting(a.Name) {
+				continue
+			}
+			m, err := chain.At(term)
+			if err != nil {
+				return err
+			}
+			if m.Authorities[id].ForcedFrom != 0 {
+				c.Outgoing[a.Name] = nil
+			}
+			if term != a.Term {
+				c.Outgoing[a.Name] = append(c.Outgoing[a.Name], &m.Body)
+			}
+		}
+	}
+	return nil
 }

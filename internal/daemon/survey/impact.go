@@ -12,7 +12,7 @@ const Down = -1
 
 // Impact is what doing without one host would do to a mesh.
 type Impact struct {
-	// CutOff leaves out the hosts that are cut off already.
+	// CutOff leaves out the hosts that others cut off anyway.
 	CutOff []string
 	// Authorities has the worst off first.
 	Authorities []Spares
@@ -24,15 +24,21 @@ type Spares struct {
 	Now, Stopped, Revoked int
 }
 
+// cases returns the meshes in which a removal is judged: if quarantined hosts stop relaying, as it runs, and once all that is down has returned.
+// In each, Down holds the hosts that carry nothing.
+func (c Condition) cases() (distrusting, running, mended Condition) {
+	distrusting = c
+	distrusting.Down = slices.Concat(c.Down, c.Quarantined)
+	return distrusting, c, Condition{Quarantined: c.Quarantined, Outgoing: c.Outgoing}
+}
+
 // ImpactOf shares one search's steps among the authorities. It lists those that are near the host, and any that would lose a voter or opener with it.
 func ImpactOf(m *manifest.Manifest, c Condition, host manifest.HostID, near func(manifest.AuthorityID) bool) (impact Impact) {
 	draft := m.Next(m.Issued, "")
 	draft.Drop(host)
 	draft.SetTerms(m)
 	n, revoked := newNetwork(&m.Body).in(c), newNetwork(&draft.Body).in(c)
-	out := n.numbers(slices.Concat(c.Down, c.Quarantined))
-	already, without := n.graph.CutOff(out...), append(slices.Clip(out), int(host))
-	lost := slices.DeleteFunc(n.graph.CutOff(without...), func(v int) bool { return slices.Contains(already, v) })
+	lost := cutOffBy(&m.Body, c, int(host))
 	impact.CutOff = n.names(lost)
 	var ids []int
 	for id, a := range m.Authorities {
@@ -43,11 +49,11 @@ func ImpactOf(m *manifest.Manifest, c Condition, host manifest.HostID, near func
 	}
 	n.mostSteps = searchSteps / max(1, len(ids))
 	revoked.mostSteps = n.mostSteps
-	stuck := CannotHandOver(&m.Body, &draft.Body, c)
+	stopped := slices.Concat(StoppedBy(&m.Body, &draft.Body, c), CannotHandOver(&m.Body, &draft.Body, c))
 	for _, id := range ids {
-		s := Spares{m.Authorities[id].Name, n.spare(id, out), n.spare(id, without), Down}
-		if !draft.Authorities[id].Retired && !slices.Contains(stuck, s.Name) {
-			s.Revoked = revoked.spare(id, without)
+		s := Spares{m.Authorities[id].Name, n.spare(id, c), n.spare(id, c, int(host)), Down}
+		if !draft.Authorities[id].Retired && !slices.Contains(stopped, s.Name) {
+			s.Revoked = revoked.spare(id, c, int(host))
 		}
 		impact.Authorities = append(impact.Authorities, s)
 	}
@@ -55,21 +61,50 @@ func ImpactOf(m *manifest.Manifest, c Condition, host manifest.HostID, near func
 	return impact
 }
 
-func (n network) spare(id int, stopped []int) int {
-	_, atLeast := n.newStopper(id, stopped).fewest()
+// cutOffBy returns the hosts that depend on one, whether that is running, down or quarantined.
+func cutOffBy(body *manifest.Body, c Condition, host int) (lost []int) {
+	distrusting, running, mended := c.cases()
+	for _, each := range []Condition{distrusting, running, mended} {
+		n := newNetwork(body).in(each)
+		others := slices.DeleteFunc(n.numbers(each.Down), func(v int) bool { return v == host })
+		already := n.graph.CutOff(others...)
+		lost = append(lost, slices.DeleteFunc(n.graph.CutOff(append(others, host)...), func(v int) bool { return slices.Contains(already, v) })...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(lost)))
+}
+
+// spare is 0 for an authority that decides only for as long as quarantined hosts relay.
+func (n network) spare(id int, c Condition, stopped ...int) int {
+	gone := slices.Concat(stopped, n.numbers(c.Down))
+	_, atLeast := n.newStopper(id, slices.Concat(gone, n.numbers(c.Quarantined))).fewest()
+	if atLeast == 0 && n.bestOutlook(id, n.parts(gone...)).Opener != "" {
+		return 0
+	}
 	return atLeast - 1
 }
 
-// StoppedBy names the authorities that decide in a mesh as it is, and would not under a draft, which may retire them.
+// StoppedBy names the authorities that decide, as things are or once all that is down has returned, and would not under a draft, which may retire them.
 func StoppedBy(was, draft *manifest.Body, c Condition) (names []string) {
-	decides := func(body *manifest.Body) func(id int) bool {
-		n := newNetwork(body).in(c)
-		part := n.parts(n.numbers(slices.Concat(c.Down, c.Quarantined))...)
-		return func(id int) bool { return !body.Authorities[id].Retired && n.bestOutlook(id, part).Opener != "" }
+	stopped := make([]bool, len(was.Authorities))
+	distrusting, running, mended := c.cases()
+	for _, each := range []Condition{distrusting, running, mended} {
+		decides := func(body *manifest.Body) func(id int) bool {
+			n := newNetwork(body).in(each)
+			part := n.parts(n.numbers(each.Down)...)
+			return func(id int) bool { return !body.Authorities[id].Retired && n.bestOutlook(id, part).Opener != "" }
+		}
+		before, after, stuck := decides(was), decides(draft), CannotHandOver(was, draft, each)
+		hadQuorum := quorumsUnder(was, each)
+		for id, a := range was.Authorities {
+			goesOn := before(id)
+			if outgoing := each.Outgoing[a.Name]; len(outgoing) > 0 {
+				goesOn = hadQuorum(outgoing[0], id)
+			}
+			stopped[id] = stopped[id] || before(id) && !after(id) || goesOn && slices.Contains(stuck, a.Name)
+		}
 	}
-	before, after, stuck := decides(was), decides(draft), CannotHandOver(was, draft, c)
 	for id, a := range was.Authorities {
-		if before(id) && (!after(id) || slices.Contains(stuck, a.Name)) {
+		if stopped[id] {
 			names = append(names, a.Name)
 		}
 	}

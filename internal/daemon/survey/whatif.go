@@ -16,6 +16,8 @@ type Condition struct {
 	Unable []string `json:"cannot_vote"`
 	// Silent holds the agents that do not vote, by authority.
 	Silent map[string][]string `json:"silent_agents,omitempty"`
+	// Outgoing holds the manifests of the terms that have yet to hand over, by authority and from the one in office.
+	Outgoing map[string][]*manifest.Body `json:"-"`
 }
 
 // Outage says what breaks if some hosts stop.
@@ -55,24 +57,34 @@ func WhatIf(body *manifest.Body, c Condition, stopped []int) Outage {
 	return outage
 }
 
-// CannotHandOver names the authorities to which a draft gives a new term, though too few of their present voters are left to hand over.
+// CannotHandOver names the authorities that would have a term to begin under a draft, though too few of the voters before it are left to hand over.
 func CannotHandOver(was, draft *manifest.Body, c Condition) (names []string) {
-	n := newNetwork(draft).in(c)
-	lost := n.numbers(slices.Concat(c.Down, c.Quarantined))
-	lost = append(lost, n.graph.CutOff(lost...)...)
+	hasQuorum := quorumsUnder(draft, c)
 	for id, old := range was.Authorities {
-		if a := draft.Authorities[id]; old.Retired || a.Retired || a.Term != draft.Number || a.ForcedFrom != 0 {
-			continue
+		a, outgoing := draft.Authorities[id], c.Outgoing[old.Name]
+		if a.Term == draft.Number {
+			outgoing = append(slices.Clip(outgoing), was)
 		}
-		e := was.Outline(manifest.AuthorityID(id))
-		if e.Spare(func(at int) bool {
-			host := e.Members[at].Host
-			return draft.Active(host) && !n.voteless[int(host)] && !slices.Contains(lost, int(host))
-		}) < 0 {
+		forced := a.ForcedFrom != 0 && a.Term == draft.Number
+		if !old.Retired && !a.Retired && !forced && slices.ContainsFunc(outgoing, func(term *manifest.Body) bool { return !hasQuorum(term, id) }) {
 			names = append(names, old.Name)
 		}
 	}
 	return names
+}
+
+// quorumsUnder returns whether a quorum is left of the electorate that a term's manifest gave an authority, in the mesh of a later one.
+func quorumsUnder(body *manifest.Body, c Condition) func(term *manifest.Body, id int) bool {
+	n := newNetwork(body).in(c)
+	lost := n.numbers(c.Down)
+	lost = append(lost, n.graph.CutOff(lost...)...)
+	return func(term *manifest.Body, id int) bool {
+		e := term.Outline(manifest.AuthorityID(id))
+		return e.Spare(func(at int) bool {
+			host := e.Members[at].Host
+			return body.Active(host) && !n.voteless[int(host)] && !slices.Contains(lost, int(host))
+		}) >= 0
+	}
 }
 
 // in takes off the links and the votes that a condition has cost. It leaves the hosts in the graph.

@@ -48,10 +48,14 @@ func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
 		`NOT CLEARED`:                                       func(d *manifest.Draft) { d.Drop(6) },
 		`HANDOVER FORCED`:                                   func(d *manifest.Draft) { d.Authorities[0].ForcedFrom = 9 },
 		`on whose word hosts delete tallies: "a" "b"`:       func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 1} },
+		"`qmesh plan` REFUSES":                              func(d *manifest.Draft) { d.Declare(d.Links[0], manifest.Line{Rate: 1000}) },
 		`No change of a risky kind`:                         func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "new"}) },
 	} {
 		draft := last.Next(time.Now(), "")
 		draft.Settings = last.Settings
+		for _, link := range draft.Links {
+			draft.Declare(link, manifest.Line{Rate: 1e8})
+		}
 		change(draft)
 		draft.SetTerms(last)
 		text := strings.Join(Lines(chain, &draft.Body, false), "\n")

@@ -15,7 +15,7 @@ import (
 
 // risks are in order of harm: who controls the network, what stops working, and who can sway a vote.
 func (c comparison) risks() []string {
-	return slices.Concat(c.control(), c.releaseRisks(), c.outages(), c.losses(), c.dispatchRisks(), c.hostRisks(), c.endRisks(), c.authorityRisks(), c.settingRisks())
+	return slices.Concat(c.control(), c.releaseRisks(), c.outages(), c.lineRisks(), c.losses(), c.dispatchRisks(), c.hostRisks(), c.endRisks(), c.authorityRisks(), c.settingRisks())
 }
 
 func (c comparison) control() (lines []string) {

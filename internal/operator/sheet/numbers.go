@@ -84,7 +84,7 @@ func (t Table) CheckDecimalMarks(columns ...Column) error {
 			case !MayHaveThousandsPoint(cell):
 			case comma != "":
 				return fmt.Errorf("%q has a decimal comma, so the point in %q could separate thousands: write it without", comma, cell)
-			case t.separator != ',' && !pointsAreDecimal[column.At] || inKilos(cell, column): // Commas separate cells only where the decimal mark is a point.
+			case t.separator != ',' && !pointsAreDecimal[column.At] || HasNoThousandths(cell, column.Heading): // Commas separate cells only where the decimal mark is a point.
 				return fmt.Errorf("%s %q %w", column.Text, cell, ErrThousandsPoint)
 			}
 		}
@@ -92,10 +92,11 @@ func (t Table) CheckDecimalMarks(columns ...Column) error {
 	}))
 }
 
-// inKilos reports whether a cell counts kW or kbit, of which there are often thousands, and never thousandths.
-func inKilos(cell string, column Column) bool {
+// HasNoThousandths reports whether a cell counts kW, kbit or bits, of which there are often thousands, and never thousandths.
+func HasNoThousandths(cell string, column Heading) bool {
 	q, _ := ReadQuantity(cell, column.Unit) // Whoever reads the cell reports that.
-	return strings.HasPrefix(strings.ToLower(q.Unit), "k") || q.Unit == "" && strings.HasSuffix(column.Name, "kw")
+	unit := strings.ToLower(q.Unit)
+	return strings.HasPrefix(unit, "k") || strings.HasPrefix(unit, "b") || q.Unit == "" && strings.HasSuffix(column.Name, "kw")
 }
 
 // checkSplitNumbers finds a decimal comma without quotes in a file whose rows leave off their last empty cells, so that the header has room

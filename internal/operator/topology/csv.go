@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -145,7 +146,7 @@ func (c columns) addRow(row sheet.Row, d *draft) error {
 		return fmt.Errorf("a link needs two ends, but the row is %.60q", strings.Join(row, ","))
 	}
 	var link Link
-	if err := cmp.Or(link.setDelay(row.Cell(c.delay), c.delay.Unit), link.setRate(row.Cell(c.rate), c.rate.Unit)); err != nil {
+	if err := cmp.Or(link.setDelay(row.Cell(c.delay), c.delay.Heading), link.setRate(row.Cell(c.rate), c.rate.Unit)); err != nil {
 		return err
 	}
 	if err := link.setLoss(row.Cell(c.loss), c.loss.Text); err != nil && d.badLoss == nil {
@@ -155,13 +156,23 @@ func (c columns) addRow(row sheet.Row, d *draft) error {
 	return errors.Join(d.addNode(a, ""), d.addNode(b, ""))
 }
 
-func (l *Link) setDelay(text, unit string) (err error) {
+// roundTrip and oneWay match what a heading's brackets say of a delay, beside its unit.
+var (
+	roundTrip = regexp.MustCompile(`(?i)[\s,;]*\b(round[\s_-]*trip|rtt|rtd|(two|2)[\s_-]*way|both ways|ping)\b( time)?[\s,;]*`)
+	oneWay    = regexp.MustCompile(`(?i)[\s,;]*\b(one|1)[\s_-]*way\b[\s,;]*`)
+)
+
+func (l *Link) setDelay(text string, heading sheet.Heading) (err error) {
 	if text == "" {
 		return nil
 	}
+	unit := strings.Trim(oneWay.ReplaceAllString(roundTrip.ReplaceAllString(heading.Unit, ""), ""), "()[] ")
 	l.Delay, err = sheet.ReadTime(text, unit)
 	if err != nil {
 		return fmt.Errorf("delay %q %w", text, err)
+	}
+	if roundTrip.MatchString(heading.Unit) {
+		l.Delay /= 2
 	}
 	l.HasDelay = true
 	return nil

@@ -47,9 +47,12 @@ func (e *element) give(attribute, value string) {
 func (e *element) label() string { return cmp.Or(e.names[:]...) }
 
 func (f figure) read() (link Link, err error) {
-	if slices.Contains(delayHeadings, f.Name) {
-		err = link.setDelay(f.value, f.Unit)
-	} else {
+	switch {
+	case slices.Contains(delayHeadings, f.Name):
+		err = link.setDelay(f.value, f.Heading)
+	case sheet.MayHaveThousandsPoint(f.value) && sheet.HasNoThousandths(f.value, f.Heading):
+		err = sheet.ErrThousandsPoint
+	default:
 		err = link.setRate(f.value, f.Unit)
 	}
 	return link, err

@@ -68,6 +68,7 @@ func TestBadFilesAreRefusedByCauseAndPlace(t *testing.T) {
 		{"m.csv", "", "m.csv: no links"},
 		{"m.csv", "title\na,b\n1,2\n3\n", "line 4: a link needs two ends"},
 		{"m.csv", "a,b,delay\n1,2,5\n", `line 2: delay "5"`},
+		{"m.csv", "a,b,Rate (bit/s)\n1,2,64.000\n", "thousands separator"},
 		{"m.csv", "a,b,rate\n1,2,100MB\n", `line 2: rate "100MB"`},
 		{"m.csv", "a,b\n1,Z\xfcrich\n", "line 2: node name \"Z\ufffdrich\" is not valid UTF-8"},
 		{"m.csv", "a;b;rate (kbit/s);delay (ms)\n1;2;2.048;3\n2;3;64;12,5\n", `line 2: "12,5" has a decimal comma, so the point in "2.048"`},
@@ -134,6 +135,22 @@ func TestDelaysAndRatesTakeTheUnitsOfTheirHeadings(t *testing.T) {
 	mesh, err := Parse("m.csv", strings.NewReader("a;b;Latency (ms);Bandwidth [Mbit/s];km\n1;2;2,5;10;7\n"))
 	if want := (Link{A: 0, B: 1, Delay: 2500 * time.Microsecond, HasDelay: true, Rate: 1e7}); err != nil || mesh.Links[0] != want || !strings.Contains(mesh.Notes[0], `"km"`) {
 		t.Fatalf("got %+v, %v", mesh, err)
+	}
+}
+
+func TestRoundTripCountsAsTwiceTheDelay(t *testing.T) {
+	for heading, cell := range map[string]string{"Latency (round trip)": "600 ms", "Latency (RTT)": "600ms", `"Delay (ms, round-trip)"`: "600", "Latency ms (RTT)": "600", "Latency (one way)": "300 ms"} {
+		mesh, err := Parse("m.csv", strings.NewReader("a,b,"+heading+"\n1,2,"+cell+"\n"))
+		if err != nil || mesh.Links[0].Delay != 300*time.Millisecond {
+			t.Errorf("%s: got %+v, %v", heading, mesh, err)
+		}
+	}
+}
+
+func TestDrawingsRateThatMayHaveAThousandsPointIsNotRead(t *testing.T) {
+	mesh, err := Parse("m.gml", strings.NewReader(`graph [ node [ id 1 ] node [ id 2 ] edge [ source 1 target 2 rate "2.048 kbit/s" ] ]`))
+	if err != nil || mesh.Links[0].Rate != 0 || len(mesh.Notes) == 0 {
+		t.Errorf("got %+v, %v", mesh, err)
 	}
 }
 
