@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -162,5 +163,51 @@ func TestFeederThatStaysOffPagesAfterTheRestoreOfAMilderSag(t *testing.T) {
 		time.Sleep(validFor)
 		b.automatic("restore", "restore")
 		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestRestoreOfALocalCauseWaitsThroughASagOfTheGrid(t *testing.T) {
+	const oil = `
+		level.mw = { device = "rtu", at = "mw", read_back = "mw", sheds = "up", lockout = "lockout" }
+		question.hot = { local = true, amounts = [0, 100, 10], set = [{ level = "mw" }] }
+		question.cool = { restores = "hot", options = ["restore", "hold"], otherwise = "hold", set = [{ level = "mw", when = "restore", value = 0 }] }
+	`
+	for name, shed := range map[string]string{"a meter": shedHead, "none": "question.shed = { amounts = [0, 100, 10] }"} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, oil+shed, func(b *bench) {
+				b.automatic("hot", "20")
+				b.want(10*second, "mw=20", "")
+				b.automatic("cool", "restore")
+				time.Sleep(5 * second)
+				if b.set("frequency", 48.8); shed != shedHead {
+					b.automatic("shed", "60")
+				}
+				b.want(validFor-2*second, "", heldBack)
+			})
+		})
+	}
+}
+
+func TestLoweringThatWaitsForAHungDiskHoldsUpNoShed(t *testing.T) {
+	onBench(t, level, func(b *bench) {
+		b.order("shed", "30")
+		b.want(validFor+second, "mw=30", "")
+		b.with(func() { b.diskDelay = time.Hour })
+		b.order("shed", "10")
+		time.Sleep(5 * second)
+		b.automatic("shed", "60")
+		if time.Sleep(second); !slices.Equal(b.sent(), []string{"mw=60"}) {
+			t.Errorf("it has sent %q", b.sent())
+		}
+	})
+}
+
+func TestShedLowersNoLevelThatWasLastSeenAboveItsTop(t *testing.T) {
+	onBench(t, level, func(b *bench) {
+		b.set("mw", 120)
+		b.with(func() { b.dark = "mw" })
+		time.Sleep(5 * second)
+		b.automatic("shed", "30")
+		b.want(10*second, "", heldBack)
 	})
 }

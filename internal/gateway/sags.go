@@ -45,15 +45,20 @@ func readSag(questions []*question) (sag bool, unread error) {
 // sag reports whether gateways' shed is in force, or the gateway's own reading has asked for one of late.
 // It also returns why such a reading is missing. It needs the gateway's lock.
 func (g *Gateway) sag() (sag bool, unread error) {
-	now := g.clocks()
 	sag, unread = readSag(g.sagQuestions(""))
 	for _, q := range g.questions {
-		inForce := func(o *order) bool {
-			return o.Question == q.name && !o.ByHand && !q.takesBack(o.Winner) && now.Left(&o.Order) > 0
-		}
-		sag = sag || (q.shedsLoad() && !q.local && (q.meter.InEvent() || slices.ContainsFunc(g.state.Orders, inForce)))
+		sag = sag || (q.shedsLoad() && !q.local && q.meter.InEvent())
 	}
-	return sag, unread
+	return sag || g.shedInForce(time.Time{}), unread
+}
+
+// shedInForce reports whether gateways have ordered a shed since a date, for a cause that is not local, and that is in force. It needs the gateway's lock.
+func (g *Gateway) shedInForce(since time.Time) bool {
+	now := g.clocks()
+	return slices.ContainsFunc(g.state.Orders, func(o *order) bool {
+		q := g.questions[o.Question]
+		return q != nil && q.shedsLoad() && !q.local && !o.ByHand && !q.takesBack(o.Winner) && o.Opened.After(since) && now.Left(&o.Order) > 0
+	})
 }
 
 // opposed reports whether a third of the voters may have held a close. A tally ends at a quorum, so one hold may stand for those left out too.
@@ -75,7 +80,7 @@ func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) 
 		grid = switchgear.Unread
 	}
 	for _, q := range g.sagQuestions(o.subject) {
-		if o.Level && q.name != o.subject {
+		if o.Level && q.name != o.subject && (!q.gridWide || t.Kind == switchgear.Set) {
 			continue
 		}
 		s := q.point.sample()
@@ -89,6 +94,9 @@ func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) 
 		}
 	}
 	if sag, _ := g.sag(); sag && t.Step && grid != switchgear.Unread {
+		return switchgear.Sagging
+	}
+	if !t.InPerson() && g.shedInForce(t.Opened) { // Its voters knew nothing of this sag, which this gateway may have no meter for.
 		return switchgear.Sagging
 	}
 	return grid

@@ -261,10 +261,12 @@ func (o *Output) WantsAgain(question string, v View) *Order {
 }
 
 // Withdrawn reports whether an attempt that is under way should be given up, since a newer order stands or its own has ended.
-// A step's trip that still waits for the voters' word also makes way for one that need not.
+// A step's trip that still waits for the voters' word also makes way for one that need not, and so does a close that waits for that or for the disk.
 func (o *Output) Withdrawn(c Command, v View) bool {
 	inTheWay := c.stepTrips() && readiness(cmp.Or(o.shedToSend(v), c.Task), v) > readiness(c.Task, v)
-	return o.overtaken(c.Task) || c.Stage == Barred || ((v.Left(c.Order) == 0 || inTheWay) && c.Task != o.command)
+	inTheWay = inTheWay || (c.Closes && o.shedToSend(v) != nil)
+	waits := c.Task != o.command || (c.Closes && o.left.IsZero())
+	return o.overtaken(c.Task) || c.Stage == Barred || ((v.Left(c.Order) == 0 || inTheWay) && waits)
 }
 
 // Busy reports whether an order in force has yet to take.

@@ -7,7 +7,7 @@ import (
 
 // noteGiven keeps Given true to the reading, or else to what another process may have written.
 func (o *Output) noteGiven(v View) {
-	if r := v.Position; o.Level && r.Known && r.Level <= o.Top && o.command == nil && o.moving == nil {
+	if r := v.Position; o.Level && r.Known && o.command == nil && o.moving == nil {
 		o.Given, o.read = new(r.Level), v.Latest
 		return
 	}
