@@ -112,7 +112,7 @@ func draftOutlook(ctx context.Context, w io.Writer, host *target, chain *manifes
 	}
 	live.print(w)
 	outage := survey.WhatIf(draft, live.Condition, nil)
-	stuck := survey.CannotHandOver(was, draft, live.Condition)
+	stuck := survey.CannotHandOver(was, draft, live.Distrusting())
 	outage.Authorities = slices.DeleteFunc(outage.Authorities, func(a survey.Outlook) bool { return slices.Contains(stuck, a.Name) })
 	fmt.Fprintln(w, "\nWith this draft")
 	printOutage(w, &outage)

@@ -27,9 +27,13 @@ type Spares struct {
 // cases returns the meshes in which a removal is judged: if quarantined hosts stop relaying, as it runs, and once all that is down has returned.
 // In each, Down holds the hosts that carry nothing.
 func (c Condition) cases() (distrusting, running, mended Condition) {
-	distrusting = c
-	distrusting.Down = slices.Concat(c.Down, c.Quarantined)
-	return distrusting, c, Condition{Quarantined: c.Quarantined, Outgoing: c.Outgoing}
+	return c.Distrusting(), c, Condition{Quarantined: c.Quarantined, Outgoing: c.Outgoing}
+}
+
+// Distrusting returns the condition if quarantined hosts stop relaying.
+func (c Condition) Distrusting() Condition {
+	c.Down = slices.Concat(c.Down, c.Quarantined)
+	return c
 }
 
 // ImpactOf shares one search's steps among the authorities. It lists those that are near the host, and any that would lose a voter or opener with it.
