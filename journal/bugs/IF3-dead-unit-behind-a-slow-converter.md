@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue (breaker): If a Modbus converter tries a dead unit for over 1.5 s, the other units on its bus go unread for that long twice a minute, and a breaker that is shed just then earns no permit. It pages. Set the converter to give up within a second.
+Known issue (breaker): If a Modbus converter tries a dead unit for over 1.5 s, the other units on its bus go unread for that long twice a minute and at each trip for the dead one, and a breaker that is shed just then earns no permit. It pages. Set the converter to give up within a second.
 
 Found by a model-run test of other people's devices, on real hosts.
 
@@ -10,7 +10,7 @@ Found by a model-run test of other people's devices, on real hosts.
 - **Cause.** The gateway rested for 1 s after its own timeout, while the converter was still trying.
 - **Fix, for most of it.** A dead unit whose try has left the others unread for over 1.5 s is read only every 30 s. Its commands do not wait, and an answer to one ends that.
   On the fake clock the sound unit was unread for 100% of the time, and now is for under 8%.
-- **What is left.** The tries themselves. A unit that is never tried is never found again, and no request calls a converter off.
+- **What is left.** The tries themselves, and the trips of a breaker on the dead unit. A unit that is never tried is never found again, and no request calls a converter off.
 - **Tests.** `TestDeadUnitThatTakesTheBusForLongIsTriedSeldomAndFoundAgain`. `TestDeadUnitThatTakesTheBusForLongNeverLeavesItsNeighbourUnread` is expected to fail.
 - **Cost.** Such a unit is read again up to 30 s after it returns.
 - **Not chosen.** To rest so after every dead unit. One that holds up nobody, or that died with its link, should be found again at once.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // longestRest is how long the channel is left to the others after a silent outstation has been asked in vain again.
 const longestRest = time.Second
+
+// briefHail is how long an outstation that seems dead may keep the others waiting. If its answer comes later, the next request has its whole timeout.
+const briefHail = 500 * time.Millisecond
 
 // ErrSilent means that no answer came in time.
 var ErrSilent = errors.New("the outstation does not answer")
@@ -77,6 +81,8 @@ type Session struct {
 	channel *Channel
 	// misses counts the unanswered requests in a row.
 	misses atomic.Int64
+	// stirred is set if a response has come for a request that was given up.
+	stirred atomic.Bool
 	// indicated holds the last answer's indications, so that one which sticks is news only once.
 	indicated atomic.Uint32
 	// retries is held by a command while the outstation is silent, so that silent ones take turns.
@@ -116,6 +122,11 @@ func (s *Session) Misses() int { return int(s.misses.Load()) }
 
 // doubted reports whether a request is likely to hold up other outstations for a whole timeout.
 func (s *Session) doubted() bool { return s.Misses() > 0 && len(s.channel.sessions) > 1 }
+
+// seemsDead reports whether the outstation has given no sign of life for its last requests, while another on the channel answers.
+func (s *Session) seemsDead() bool {
+	return s.Misses() > 0 && !s.stirred.Load() && slices.ContainsFunc(s.channel.sessions, func(other *Session) bool { return other.Misses() == 0 })
+}
 
 // asPoll is onLine for a job that can wait.
 func (s *Session) asPoll(ctx context.Context, job func(*peer) error) error {

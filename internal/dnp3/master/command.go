@@ -37,6 +37,11 @@ func (s *Session) Operate(ctx context.Context, c Command) (sent bool, err error)
 	}
 	objects := c.Objects()
 	err = s.asCommand(ctx, func(p *peer) error {
+		if !c.Direct && p.seemsDead() { // A select needs an answer too, and would keep the others waiting for longer.
+			if err := p.hail(ctx); err != nil {
+				return err
+			}
+		}
 		for _, function := range steps {
 			deadline, err := c.clear(p)
 			if err != nil {

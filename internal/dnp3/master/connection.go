@@ -129,6 +129,7 @@ func (p *peer) receive(frame link.Frame) error {
 	}
 	switch f.Function {
 	case dnp3.Response:
+		p.stirred.Store(true)
 		offer(p.responses, f)
 		return nil
 	case dnp3.Unsolicited:

@@ -31,7 +31,12 @@ func (p *peer) hail(ctx context.Context) error {
 	if p.hailing {
 		p.sequence += dnp3.Sequences - 1
 	}
-	_, err := p.ask(ctx, dnp3.Read, []byte(dnp3.EventClasses))
+	wait := p.config.Timeout
+	if p.seemsDead() {
+		wait = min(wait, briefHail)
+	}
+	p.stirred.Store(false)
+	_, err := p.askUntil(ctx, time.Now().Add(wait), dnp3.Read, []byte(dnp3.EventClasses))
 	p.hailing = p.Misses() > 0
 	if errors.Is(err, dnp3.ErrMalformed) && p.inStep { // Events that cannot be read must not hide the present values.
 		return nil
@@ -129,6 +134,7 @@ func await[T any](ctx context.Context, p *peer, answers chan T, deadline time.Ti
 func (p *peer) heard() {
 	p.conn.silences = 0
 	p.misses.Store(0)
+	p.stirred.Store(false)
 }
 
 func (p *peer) missed(err error) error {

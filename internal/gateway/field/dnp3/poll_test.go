@@ -245,3 +245,70 @@ func TestLinkStatusFindsADeadOutstationBetweenRarePolls(t *testing.T) {
 		}
 	})
 }
+
+// besideADeadOne runs two outstations on a slow line, and has the second die. It returns their trips, made with some settings.
+func besideADeadOne(r *rig, settings string) (sound, dead field.Output) {
+	r.behind[11] = rtu.NewDNP3(4)
+	trip := field.Address{At: "trip 0"}
+	sound = tooltest.Must(r.device(10, "timeout = '3s'", "analog 4").Output(trip))
+	dead = tooltest.Must(r.device(11, "timeout = '3s'\n"+settings, "analog 4").Output(trip))
+	r.run()
+	r.tamper(func(p *passage) { p.lost = p.To == 11 })
+	time.Sleep(8 * time.Second)
+	r.take("10 analog 4")
+	return sound, dead
+}
+
+// wantNoneHeldUp trips the sound one again and again, with or without trips to the dead one.
+func wantNoneHeldUp(t *testing.T, settings string, tripsDead bool) {
+	play(t, func(t *testing.T, r *rig) {
+		sound, dead := besideADeadOne(r, settings)
+		go func() {
+			for tripsDead && field.Sleep(t.Context(), time.Second) {
+				_ = dead.Write(t.Context(), order(1)) // It cannot arrive.
+			}
+		}()
+		for range 20 {
+			began := time.Now()
+			if err := sound.Write(t.Context(), order(1)); err != nil || time.Since(began) > 600*time.Millisecond {
+				t.Fatal("a trip is held up:", err, time.Since(began))
+			}
+			time.Sleep(1300 * time.Millisecond)
+		}
+		samples := r.take("10 analog 4")
+		for i, s := range samples[1:] {
+			if gap := s.Taken.Sub(samples[i].Taken); s.Err != nil || gap > time.Second {
+				t.Fatal("a reading is held up:", s.Err, gap)
+			}
+		}
+	})
+}
+
+func TestDeadOutstationOnASlowLineHoldsUpNoOtherForItsTimeout(t *testing.T) {
+	wantNoneHeldUp(t, "", false)
+	wantNoneHeldUp(t, "", true)
+}
+
+func TestDirectTripsToADeadOutstationHoldUpNoOtherForItsTimeout(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "LG8", "is held up")
+	wantNoneHeldUp(t, "direct_operate = true", true)
+}
+
+func TestOutstationThatIsSlowerThanABriefHailIsFoundAgain(t *testing.T) {
+	for _, takes := range []time.Duration{0, 700 * time.Millisecond, 2500 * time.Millisecond} {
+		play(t, func(t *testing.T, r *rig) {
+			_, trip := besideADeadOne(r, "")
+			r.tamper(func(p *passage) {
+				if p.isAnswer && p.line == 11 {
+					field.Sleep(t.Context(), takes)
+				}
+			})
+			time.Sleep(2*time.Second + 8*takes)
+			r.wantLast("11 analog 4", "60")
+			if err := trip.Write(t.Context(), order(1)); err != nil {
+				t.Error(takes, err)
+			}
+		})
+	}
+}

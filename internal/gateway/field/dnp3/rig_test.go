@@ -54,6 +54,8 @@ type passage struct {
 	asked          dnp3.Function
 	isAnswer, lost bool
 	conn           net.Conn
+	// line is the address of the RTU that has sent it.
+	line uint16
 }
 
 func (p *passage) answers(function dnp3.Function) bool {
@@ -168,14 +170,14 @@ func (r *rig) dial(ctx context.Context, _ string, _ time.Duration) (net.Conn, er
 	near, conn := rtu.Pipe()
 	var asked dnp3.Function
 	// forward passes frames on until their source ends. Each RTU believes that it has the same address.
-	forward := func(from net.Conn, deliver func(link.Frame)) {
+	forward := func(from net.Conn, line uint16, deliver func(link.Frame)) {
 		defer func() { _ = from.Close() }()
 		for wire := bufio.NewReader(from); ; {
 			frame, err := link.ReadFrame(wire)
 			if err != nil {
 				return
 			}
-			p, meddle := passage{Frame: frame, isAnswer: from != conn, conn: conn}, func(*passage) {}
+			p, meddle := passage{Frame: frame, isAnswer: from != conn, conn: conn, line: line}, func(*passage) {}
 			r.locked(func() {
 				if !p.isAnswer {
 					if r.requests = append(r.requests, nameOf(frame)); len(frame.Data) > 3 {
@@ -194,14 +196,14 @@ func (r *rig) dial(ctx context.Context, _ string, _ time.Duration) (net.Conn, er
 		r.conns = append(r.conns, conn)
 		for address, unit := range r.behind {
 			lines[address] = tooltest.Must(unit.Dial(ctx, "", 0))
-			go forward(lines[address], func(f link.Frame) {
+			go forward(lines[address], address, func(f link.Frame) {
 				f.From = address
 				_, _ = conn.Write(f.Append(nil))
 			})
 		}
 	})
 	go func() {
-		forward(conn, func(f link.Frame) {
+		forward(conn, 0, func(f link.Frame) {
 			if line := lines[f.To]; line != nil {
 				f.To = rtu.DNP3Outstation
 				_, _ = line.Write(f.Append(nil))

@@ -30,10 +30,10 @@ var errNoBroker = errors.New("no connection to the broker")
 // broker makes a new client with a clean session for each connection. One that
 // resumed its session would send an unconfirmed command again later, when it may have expired.
 type broker struct {
-	settings field.Settings
-	dial     field.Dialer
+	dial field.Dialer
 	// access belongs to Run, once that is called.
 	access
+	files files
 	// id is the same for each connection, so the broker ends an earlier one, with any command that is still on its way in it.
 	id      string
 	aliases func() []string
@@ -54,7 +54,7 @@ type subscriber struct {
 // New returns a device that is a client of an MQTT broker.
 func New(s field.Settings) (field.Device, error) {
 	a, err := readAccess(s)
-	b := &broker{settings: s, dial: field.Dial, access: a, aliases: field.Aliases(a.name, a.timeout), inputs: map[string][]subscriber{}}
+	b := &broker{dial: field.Dial, access: a, files: files{read: func() (access, error) { return readAccess(s) }}, aliases: field.Aliases(a.name, a.timeout), inputs: map[string][]subscriber{}}
 	b.id = fmt.Sprintf("qmesh%.9x", sha256.Sum256([]byte(s.Caller)))
 	return b, err
 }
@@ -144,11 +144,7 @@ func (b *broker) receive(m *packets.Publish, unread error) {
 
 // attend makes a connection, and returns why it has ended.
 func (b *broker) attend(ctx context.Context) error {
-	// Files are renewed while the gateway runs. Those that cannot be read now, as in the middle of that, leave the last in use.
-	renewed, unreadable := readAccess(b.settings)
-	if unreadable == nil {
-		b.access = renewed
-	}
+	unreadable := b.files.renew(&b.access)
 	s, err := b.open(ctx, b.dial, b.id)
 	if err != nil {
 		return errors.Join(err, unreadable)

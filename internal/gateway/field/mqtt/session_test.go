@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +30,8 @@ import (
 type stage struct {
 	t    *testing.T
 	trip field.Output
+	// client is the gateway's.
+	client *broker
 	// limits go into the answer to a login.
 	limits packets.Properties
 
@@ -45,7 +48,7 @@ func onStage(t *testing.T, settings field.Settings, prepare, story func(*stage))
 		s := &stage{t: t}
 		settings.Address = "broker:1883"
 		b := tooltest.Must(New(settings)).(*broker)
-		b.dial = s.dial
+		b.dial, s.client = s.dial, b
 		tooltest.Must(0, b.Input(field.Address{At: "hz"}, func(sample field.Sample) { s.locked(func() { s.latest = sample }) }))
 		s.trip = tooltest.Must(b.Output(field.Address{At: "trip"}))
 		prepare(s)
@@ -248,6 +251,35 @@ func TestFilesAreReadAgainForEachConnection(t *testing.T) {
 		}
 		if fmt.Sprint(passwords) != "[old new new]" {
 			t.Errorf("it logged in with %q", passwords)
+		}
+	})
+}
+
+func TestDiskThatHangsKeepsNoConnectionWaiting(t *testing.T) {
+	var reads atomic.Int64
+	var back chan struct{}
+	onStage(t, field.Settings{}, func(s *stage) {
+		back = make(chan struct{})
+		s.client.files.read = func() (access, error) {
+			if reads.Add(1) > 1 {
+				<-back
+			}
+			return readAccess(field.Settings{Address: "broker:1883", Username: fmt.Sprint("user", min(reads.Load(), 2))})
+		}
+	}, func(s *stage) {
+		for i := range 4 {
+			if i == 3 {
+				close(back)
+			}
+			s.locked(func() { tooltest.Must(0, s.conn.Close()) })
+			time.Sleep(time.Second)
+			if err := s.command("x"); err != nil {
+				t.Errorf("after %d restarts of the broker: %v", i+1, err)
+			}
+		}
+		logins := heardOf[*packets.Connect](s)
+		if len(logins) != 5 || logins[3].Username != "user1" || logins[4].Username != "user2" || reads.Load() > 3 {
+			t.Errorf("it logged in %d times, after %d reads", len(logins), reads.Load())
 		}
 	})
 }

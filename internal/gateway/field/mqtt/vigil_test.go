@@ -48,6 +48,7 @@ func TestVigilBeginsBeforeTheFirstSubscription(t *testing.T) {
 	listener := tooltest.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer func() { _ = listener.Close() }()
 	b := &broker{dial: field.Dial, access: access{address: listener.Addr().String(), timeout: time.Minute}, inputs: map[string][]subscriber{"meter": nil}}
+	b.files.read = func() (access, error) { return b.access, nil }
 	ctx, cancel := context.WithCancel(t.Context())
 	var attending sync.WaitGroup
 	defer attending.Wait()
