@@ -13,31 +13,17 @@ import (
 // wordsFill is the size up to which a step takes words. The rest is for an ask.
 const wordsFill = tally.MaxPayload - 1<<10
 
-// tellers counts the gateways that have each feeder in some list.
-func (d *Desk) tellers(list func(*heard) []int) map[int]int {
-	tellers := map[int]int{}
-	for _, h := range d.reports {
-		for _, at := range list(h) {
-			tellers[at]++
-		}
-	}
-	return tellers
-}
-
-// heeds reports whether to go by what some gateways count. A few may lie, so those are heeded only once a step has been held.
-func (d *Desk) heeds(tellers int) bool { return d.held || 3*tellers > len(d.reports) }
-
 // counted returns the feeders that the voters count. Gateways tell of those from steps that this host never had.
+// A few may lie, so those are heeded only once a step has been held.
 func (d *Desk) counted() map[int]bool {
-	feeders := map[int]bool{}
-	if 2*d.elders() > len(d.reports) {
-		return feeders
-	}
-	upToDate := func(h *heard) []int {
-		return slices.DeleteFunc(slices.Clone(h.counted), func(at int) bool { return h.step < d.carried[at] })
-	}
-	for at, n := range d.tellers(upToDate) {
-		feeders[at] = d.heeds(n)
+	feeders, tellers := map[int]bool{}, map[int]int{}
+	for _, h := range d.reports {
+		for _, at := range h.counted {
+			if h.step >= d.carried[at] {
+				tellers[at]++
+				feeders[at] = d.held || 3*tellers[at] > len(d.reports)
+			}
+		}
 	}
 	for at := range d.ledger.Trips {
 		feeders[at] = true
@@ -73,9 +59,8 @@ func (d *Desk) words() (words []*step.Word) {
 	return words
 }
 
-// wordsRide reports whether words may go with any step. Otherwise they get one of their own, and only when room is needed,
-// since some gateways may be unable to read it.
-func (d *Desk) wordsRide() bool { return d.elders() == 0 && !d.held }
+// wordsRide reports whether words may go with any step. Once one is held, as for its size, they get their own when room is needed.
+func (d *Desk) wordsRide() bool { return !d.held }
 
 // owesWords reports whether one more step should follow an order's last. A gateway may be out of reach by the next order.
 func (d *Desk) owesWords() bool {
@@ -97,11 +82,11 @@ func (d *Desk) addWords(s *step.Step) {
 
 // charged returns the feeders that the voters count, though no order has them off: those whose room can be had, and the others.
 func (p *planner) charged() (idle, others []*feeder) {
-	counted, unreleased, words := p.counted(), p.unreleased(), p.words()
+	counted, words := p.counted(), p.words()
 	for _, f := range p.feeders {
 		switch wordIsDue := f.closer && p.now.Sub(f.turn.over()) < confirmWithin; {
-		case !counted[f.at] && !unreleased[f.at] && !f.opened || f.turn.Held || !p.Table.Charges(p.rights, f.at):
-		case f.opened, counted[f.at] && !wordIsDue && !p.frees(words, f), unreleased[f.at] && !p.releaseIsIdle(f.at, p.now):
+		case !counted[f.at] && !f.opened || f.turn.Held || !p.Table.Charges(p.rights, f.at):
+		case f.opened, !wordIsDue && !p.frees(words, f):
 			others = append(others, f)
 		default:
 			idle = append(idle, f)
@@ -120,21 +105,12 @@ func (p *planner) afford(m moves) moves {
 		return m
 	}
 	idle, _ := p.charged()
-	counted, unreleased, riding, words := p.counted(), p.unreleased(), p.step(m).Words, p.words()
-	unfreed := where(idle, func(f *feeder) bool { return counted[f.at] && !p.frees(riding, f) })
-	recall := where(idle, func(f *feeder) bool { return unreleased[f.at] && !slices.Contains(unfreed, f) })
-	batch := recall[:min(len(recall), mostRecalled)]
-	switch open := p.fitting(m.open, slices.Concat(unfreed, recall)); {
-	case len(open) > 0:
+	riding, words := p.step(m).Words, p.words()
+	unfreed := where(idle, func(f *feeder) bool { return !p.frees(riding, f) })
+	if open := p.fitting(m.open, unfreed); len(open) > 0 {
 		return moves{open: open}
-	case slices.ContainsFunc(unfreed, func(f *feeder) bool { return p.frees(words, f) && !p.frees(p.Standing.Words, f) }):
-		return moves{words: true}
-	case slices.ContainsFunc(batch, func(f *feeder) bool { return !f.inStep }):
-		return moves{recall: batch}
-	case p.held && len(batch) > 0 && usualKW(recall...) <= int64(p.rights.LimitKW): // They hold a release in a sag, and then allow twice the limit.
-		return moves{open: p.fitting(m.open, unfreed)}
 	}
-	return moves{release: batch}
+	return moves{words: slices.ContainsFunc(unfreed, func(f *feeder) bool { return p.frees(words, f) && !p.frees(p.Standing.Words, f) })}
 }
 
 // fitting returns those of some feeders for which there is room, if some idle ones count too.
@@ -158,6 +134,6 @@ func (p *planner) awaitsWord() bool {
 		return false
 	}
 	idle, _ := p.charged()
-	counted, words := p.counted(), p.words()
-	return slices.ContainsFunc(idle, func(f *feeder) bool { return counted[f.at] && !p.frees(words, f) })
+	words := p.words()
+	return slices.ContainsFunc(idle, func(f *feeder) bool { return !p.frees(words, f) })
 }

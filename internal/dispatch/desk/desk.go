@@ -177,7 +177,7 @@ func (d *Desk) take(m *step.Motion, now time.Time) {
 		d.Standing, d.lapsed, d.held, d.passedOver = *m, stillLapsed, false, time.Time{}
 		answered := d.answered(now)
 		d.polls = slices.DeleteFunc(d.polls, func(p poll) bool { return p.slot < answered.slot })
-		if allCanRead := len(m.Words) == 0 || d.elders() == 0; allCanRead && m.Opened.After(d.started) && now.Before(m.Expires) {
+		if m.Opened.After(d.started) && now.Before(m.Expires) {
 			d.polls = append(d.polls, poll{m.Slot, now})
 		}
 	}

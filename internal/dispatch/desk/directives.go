@@ -168,7 +168,7 @@ func (d *Desk) NextDirective(now time.Time) *step.Directive {
 	lacking := d.whose(now, func(b report.Board) bool {
 		return b.Unsure || !b.Has(standing) && now.Sub(d.Board.Newest.At) > confirmWithin
 	})
-	if len(lacking) == 0 || !d.outvoted.IsZero() || now.Sub(d.recapped).Abs() < recapEvery {
+	if len(lacking) == 0 || d.outdated() != nil || !d.outvoted.IsZero() || now.Sub(d.recapped).Abs() < recapEvery {
 		return nil
 	}
 	sure := slices.DeleteFunc(d.witnesses(), func(gateway string) bool {

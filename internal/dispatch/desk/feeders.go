@@ -169,6 +169,8 @@ func (f *feeder) unfit(s sight, drill bool) string {
 	switch {
 	case !f.Ordered:
 		return "it is " + f.Use()
+	case s.elder:
+		return "its gateway is of version 6 or older"
 	case s.LockedOut:
 		return "its lockout would keep it from closing again"
 	case s.OtherShed:

@@ -76,6 +76,9 @@ func (d *Desk) Plan(dispatcher string, r *qmeshv1.OrderRequest, now time.Time) (
 	if p.order, err = d.readOrder(r, dispatcher, grant, now); err != nil {
 		return nil, nil, err
 	}
+	if err := d.outdated(); err != nil && p.order.KW > 0 {
+		return nil, nil, err
+	}
 	if d.down() && p.order.KW == 0 {
 		return nil, nil, errors.New("nothing is closed: " + d.stillDown())
 	}

@@ -32,12 +32,10 @@ type moves struct {
 	names bool
 	// words is set if the step is only to carry gateways' words.
 	words bool
-	// recall holds unreleased feeders that are not off. The step keeps them, so that the next can release them.
-	recall []*feeder
 }
 
 func (m moves) none() bool {
-	return len(m.open)+len(m.release)+len(m.withdraw)+len(m.recall) == 0 && !m.names && !m.words
+	return len(m.open)+len(m.release)+len(m.withdraw) == 0 && !m.names && !m.words
 }
 
 // due reports whether a feeder that is wanted off has had its turn, or is one that the order may no longer shed.
@@ -213,7 +211,7 @@ func (p *planner) step(m moves) *step.Step {
 	for _, f := range p.feeders {
 		if slices.Contains(m.open, f) {
 			s.Open = append(s.Open, f.at)
-		} else if p.mustKeep(f) || slices.Contains(m.recall, f) || f.kept() && !slices.Contains(m.release, f) && !slices.Contains(m.withdraw, f) {
+		} else if p.mustKeep(f) || f.kept() && !slices.Contains(m.release, f) && !slices.Contains(m.withdraw, f) {
 			s.Keep = append(s.Keep, f.at)
 		}
 	}

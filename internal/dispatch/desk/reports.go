@@ -29,8 +29,8 @@ type heard struct {
 	refused, differs string
 	breakers         map[int]*report.Breaker
 	// elder is set if it is of version 6.
-	elder               bool
-	counted, unreleased []int
+	elder   bool
+	counted []int
 	// word is its newest, or nil. believed is the verdict of the table judgedBy on that.
 	word     *step.Word
 	judgedBy *step.Table
@@ -83,7 +83,7 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly, sheds: r.Sheds,
 		differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
 	}
-	h.elder, h.counted, h.unreleased = !r.Signs, bounded(r.Counted[d.Table.Authority]), bounded(r.Unreleased[d.Table.Authority])
+	h.elder, h.counted = !r.Signs, bounded(r.Counted[d.Table.Authority])
 	if w := r.Words[d.Table.Authority]; w != nil && len(w.Feeders) <= len(own) {
 		h.word = w
 	} else if last := d.reports[from]; last != nil { // A standby may run as the same agent.
@@ -241,9 +241,6 @@ func (d *Desk) noteLoad(at int, s sight) {
 func (d *Desk) adopt(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
 	stillShed := o.Wants == report.Open && !o.Undone || o.Stage != report.Done && !s.OtherShed
-	if o.Wants == report.Closed && !s.Permit && o.Slot <= t.IdleRelease {
-		return // That release was only for the voters' count.
-	}
 	if t.Held || !stillShed || s.byAnotherHand() || o.Slot <= t.Changed || o.Slot > s.step || d.live(now) && o.Slot > max(d.Standing.Slot, d.ledger.Newest().Slot) {
 		return
 	}
@@ -266,15 +263,14 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 		d.noteLoad(at, s)
 	}
 	slow := t.Off.IsZero() && !s.OtherShed && (now.Sub(t.Tripped) < 2*step.ValidFor || s.Permit && t.Slot > 0 && o.Slot >= t.Slot)
-	// A gateway of version 5 also calls a breaker open before its trip if it has found it so at a later start. It then gives no date.
-	foundOpen := o.Before == report.Open && s.closer && !cmp.Or(o.Took, s.Moved).IsZero()
+	foundOpen := o.Before == report.Open && s.closer
 	byOthers := s.byAnotherHand() || !s.Permit && (!t.On.IsZero() || t.Failed == openedByOthers || o.Wants == report.Open && (o.Undone || foundOpen))
 	switch {
 	case t.isOff(), !t.Held && !slow, !s.knows(t.Slot, t):
 	case byOthers, !t.On.IsZero() && (o.Wants != report.Open || o.Undone && !s.Permit):
 		t.Failed = cmp.Or(t.Failed, openedByOthers)
 		t.Held = t.wanted() || t.Held && !s.knows(t.Changed, t)
-	case (s.Standby || !s.closer) && !s.Permit && !s.elder: // Only its closer knows whether the trip has left.
+	case (s.Standby || !s.closer) && !s.Permit: // Only its closer knows whether the trip has left.
 	case !justEnded, s.Permit && !t.bounced:
 		t.bounced = justEnded
 		t.Held, t.Off, t.On, t.Failed, t.WatchOnly = true, s.moved(t.Tripped), time.Time{}, "", s.watchOnly

@@ -2,9 +2,7 @@ package desk
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
@@ -23,8 +21,6 @@ type Turn struct {
 	// Expires is when the step that has released it can no longer close it. Withdrawn is set if that step closes nothing.
 	Expires   time.Time `json:"expires,omitzero"`
 	Withdrawn bool      `json:"withdrawn,omitempty"`
-	// IdleRelease is the slot of a later step that has dropped it though no order had it off. It is the highest of all until that is saved.
-	IdleRelease uint64 `json:"idleRelease,omitempty"`
 	// Owed is the date of its last release that did not close it, if a step has kept it again since.
 	Owed time.Time `json:"owed,omitzero"`
 	// Earlier is how long its earlier turns of the same emergency have lasted.
@@ -120,7 +116,7 @@ func (d *Desk) beginTurn(at int, m *step.Motion, now time.Time) {
 
 // followStanding makes the turns agree with the standing step.
 func (d *Desk) followStanding(now time.Time) {
-	m, unreleased := &d.Standing, sync.OnceValue(d.unreleased)
+	m := &d.Standing
 	for _, at := range m.Keep {
 		last := d.turn(at)
 		releasedUnawares := !last.Released.IsZero() && last.Changed > m.After
@@ -129,16 +125,11 @@ func (d *Desk) followStanding(now time.Time) {
 		case releasedUnawares && (last.Changed < m.Slot || !last.isOff()): // To keep a feeder takes back no release.
 		case last.isOff():
 			last.Owed, last.Released = last.Released, time.Time{}
-		case unreleased()[at] && d.releaseIsIdle(at, now): // It is kept only to be released.
-			last.IdleRelease, d.Turns[at] = math.MaxUint64, last
 		case d.Table.MayOpen(&step.Order{}, at) == nil, d.unseen(at, now): // The step that opened it is not known here.
 			d.Turns[at] = &Turn{Slot: last.Slot, Changed: m.Slot, Tripped: m.Began(), Held: true, Load: d.load(at, nil), Stuck: last.Stuck, learned: now}
 		}
 	}
 	for at, t := range d.Turns {
-		if m.Action(at) == step.Release {
-			t.IdleRelease = min(t.IdleRelease, m.Slot)
-		}
 		if t.wanted() && m.Action(at) == step.Release && t.Changed != m.Slot {
 			by, release := m, d.releaseOf(at, t.Slot)
 			if before := d.step(m.After); release != nil && before != nil && before.Action(at) == step.Release && release.Slot < m.Slot {

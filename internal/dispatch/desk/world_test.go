@@ -43,8 +43,6 @@ type world struct {
 	// reported is when the gateways last did, and sheds is set if one of them then promised the next sooner.
 	reported time.Time
 	sheds    bool
-	// unreleased is what voters of version 6 count.
-	unreleased []int
 }
 
 type breaker struct {
@@ -69,7 +67,6 @@ type breaker struct {
 type gateway struct {
 	cut, watchOnly, elder bool
 	step                  uint64
-	unreleased            []int
 	lie                   func(*report.Report)
 	// standing is the highest step that it has had, and word the last that it has signed.
 	standing step.Motion
@@ -180,15 +177,10 @@ func (w *world) propose(i int, s *step.Step) {
 	if w.stopped {
 		return
 	}
-	var agreed bool
-	if w.eldersDecide() {
-		agreed = w.eldersAgree(m)
-	} else if err := w.table.Vote(m, &w.ledger, false); err != nil {
+	if err := w.table.Vote(m, &w.ledger, false); err != nil {
 		w.Fatalf("an honest desk's step was refused: %v", err)
-	} else {
-		agreed = !w.sag || w.table.Vote(m, &w.ledger, true) == nil
 	}
-	if !agreed || w.mostNamed > 0 && len(m.Off()) > w.mostNamed {
+	if w.sag && w.table.Vote(m, &w.ledger, true) != nil || w.mostNamed > 0 && len(m.Off()) > w.mostNamed {
 		w.desks[i].Held()
 		return
 	}
@@ -196,7 +188,7 @@ func (w *world) propose(i int, s *step.Step) {
 }
 
 func (w *world) save(m *step.Motion, obeyed bool) {
-	w.saved, w.unreleased = append(w.saved, m), w.unreleasedAfter(m)
+	w.saved = append(w.saved, m)
 	w.ledger.Add(w.table, m)
 	w.tell(func(d *desk.Desk, now time.Time) { d.Saved(now, m) })
 	for at, b := range w.breakers {
@@ -206,7 +198,7 @@ func (w *world) save(m *step.Motion, obeyed bool) {
 			b.release = m
 		}
 		if g := w.gateways[at/perGateway]; !g.cut && (!g.elder || len(m.Words) == 0) {
-			if g.unreleased = w.unreleased; m.Outranks(&g.standing) {
+			if m.Outranks(&g.standing) {
 				g.standing = *m
 			}
 			if g.step = w.ledger.Newest().Slot; obeyed && (b.Order == nil || b.Order.Slot != m.Slot+1) && w.table.Lists(at) {
@@ -324,9 +316,7 @@ func (w *world) report() {
 	dropped := slices.DeleteFunc(w.ledger.Feeders(), func(at int) bool { return w.ledger.Newest().Action(at) != step.Release })
 	for i, g := range w.gateways {
 		r := &report.Report{Sent: w.now, Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
-		if g.elder {
-			r.Unreleased = map[string][]int{"north": g.unreleased}
-		} else {
+		if !g.elder {
 			r.Boards = w.boardOf(g)
 			r.Signs, r.Counted, r.Words = true, map[string][]int{"north": dropped}, map[string]*step.Word{"north": w.wordOf(i)}
 		}

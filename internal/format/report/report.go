@@ -73,8 +73,6 @@ type Report struct {
 	Words map[string]*step.Word `json:"words,omitempty"`
 	// Counted holds each authority's feeders that it counts against a limit, though the newest step does not name them.
 	Counted map[string][]int `json:"counted,omitempty"`
-	// Unreleased holds those that a gateway of version 6 counts, until a step has released them.
-	Unreleased map[string][]int `json:"unreleased,omitempty"`
 	// Boards holds what it knows of the directives of each authority that it obeys, and that has dispatchers.
 	Boards map[string]Board `json:"boards,omitempty"`
 	// Orders holds the slot of each authority's newest order by hand that the gateway has on its disk, other than steps.
