@@ -62,6 +62,7 @@ func newPost(config Config, id manifest.AuthorityID, dispatchers []string) *post
 	p.catchUp = sync.OnceFunc(func() { close(p.caughtUp) })
 	memory := p.recall()
 	p.lostBoard, p.desk = memory.Board == nil, desk.New(step.SignedTable(m, p.authority), dispatchers, memory, p.Now())
+	p.desk.TableAt = func(opened time.Time) *step.Table { return p.orders.Load().FeedersAt(opened) }
 	return p
 }
 

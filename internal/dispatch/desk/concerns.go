@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -33,14 +34,14 @@ func (p *planner) excess() []*feeder {
 		return nil
 	}
 	coming := p.unneeded()
-	stuck := where(p.feeders, func(f *feeder) bool { return f.counts && f.turn.wanted() && (!f.closable() || !p.mayRelease(f)) })
+	stuck := where(p.feeders, func(f *feeder) bool { return f.counts() && f.turn.wanted() && (!f.closable() || !p.mayRelease(f)) })
 	return spare(stuck, p.surplusKW()-loadKW(coming...))
 }
 
 // overshotKW returns the surplus if the order's last trips have proved needless, as when those that they made up for took after all.
 // A plan stops once it has enough, so its own surplus is less than one of the feeders that it opens.
 func (p *planner) overshotKW() int64 {
-	staying := where(p.feeders, func(f *feeder) bool { return f.counts && f.turn.wanted() && f.turn.Owed.IsZero() && !p.due(f) })
+	staying := where(p.feeders, func(f *feeder) bool { return f.counts() && f.turn.wanted() && f.turn.Owed.IsZero() && !p.due(f) })
 	own := where(staying, func(f *feeder) bool { return !p.inherited(f) && f.turn.Changed == f.turn.Slot })
 	if len(own) == 0 || !p.live(p.now) {
 		return 0
@@ -96,6 +97,18 @@ func list(names []string) string {
 	return strings.Join(names, ", ")
 }
 
+// cannotClose names those of some feeders that have a bar, in one line for each.
+func cannotClose(feeders []*feeder) (lines []string) {
+	barred := map[string][]*feeder{}
+	for _, f := range where(feeders, func(f *feeder) bool { return f.bar != "" }) {
+		barred[f.bar] = append(barred[f.bar], f)
+	}
+	for _, bar := range slices.Sorted(maps.Keys(barred))[:min(len(barred), mostNamed)] {
+		lines = append(lines, fmt.Sprintf("cannot be closed by the order (%s): %s", bar, names(barred[bar])))
+	}
+	return lines
+}
+
 func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	if p.clockIsSlow() {
 		lines = append(lines, "the newest step is dated ahead of this host's clock, so the host carries out no order")
@@ -126,7 +139,7 @@ func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	if ask := p.asked(p.now); ask != nil {
 		lines = append(lines, fmt.Sprintf("%s asks for %s MW off, which one of %q must approve", ask.Asker, step.MW(ask.KW), p.Table.Approvers(ask.Asker)))
 	}
-	if short := -p.surplusKW(); short > 0 && v.GetSettled() {
+	if short := int64(p.order.KW) - p.offKW(func(f *feeder) bool { return f.sheds }); short > 0 && v.GetSettled() {
 		lines = append(lines, fmt.Sprintf("%v MW of the order are not off, and no feeder can make up for that now", megawatts(short)))
 		if spared := where(p.feeders, func(f *feeder) bool { return f.spared }); len(spared) > 0 {
 			lines = append(lines, "spared, until an order has them under --include: "+names(spared))
@@ -153,6 +166,11 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 		return f.state == opening && (f.turn.retried || f.turn.inLine() && p.now.Sub(f.turn.Tripped) >= step.ValidFor)
 	})
 	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
+	if p.live(p.now) && !p.halted(p.now) {
+		lines = append(lines, cannotClose(where(p.feeders, func(f *feeder) bool {
+			return f.state == off && !f.opened && p.Table.Lists(f.at) && (p.due(f) || f.spared)
+		}))...)
+	}
 	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })
 	name("not heard yet, since this host has just started", func(f *feeder) bool {
 		return f.expected() || f.unheard && f.state == opening && p.started.Sub(f.turn.Tripped) >= confirmWithin

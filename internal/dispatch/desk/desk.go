@@ -54,6 +54,8 @@ type Desk struct {
 	// Table is the newest, and Dispatchers are those of its agents that are on this host. The caller may replace both.
 	Table       *step.Table
 	Dispatchers []string
+	// TableAt, unless nil, returns the table of a date, or nil.
+	TableAt func(time.Time) *step.Table
 	// Ended gains each outage when it ends. The caller stores them, and takes them off.
 	Ended []Outage
 
@@ -143,13 +145,30 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 		}
 		// Voters that check nothing could save anybody's order, which this host would then carry out in its own name.
 		if d.ledger.Add(d.Table, m); d.Table.Check(m, &d.ledger) == nil {
-			d.take(m, now)
-		} else if d.Table.Check(withTrips(*m, nil), &d.ledger) == nil {
-			// The table may have changed since. Its order has replaced the last all the same, and what no gateway reports on may have opened.
-			d.take(withTrips(*m, slices.DeleteFunc(slices.Clone(m.Open), func(at int) bool { return !d.unseen(at, now) })), now)
+			d.take(m, d.Table, now)
+		} else if then := d.tableOf(m); then.Check(m, &d.ledger) == nil {
+			d.take(m, then, now)
+		} else if then.Check(withTrips(*m, nil), &d.ledger) == nil {
+			// A table is dated when it is drafted, and comes into force later. The step's order has replaced the last all the same,
+			// and what no gateway reports on may have opened.
+			d.take(withTrips(*m, slices.DeleteFunc(slices.Clone(m.Open), func(at int) bool { return !d.unseen(at, now) })), then, now)
 		}
 	}
 	d.observe(d.Table.Feeders, now)
+}
+
+func (d *Desk) tableOf(m *step.Motion) *step.Table {
+	if d.TableAt == nil {
+		return d.Table
+	}
+	return cmp.Or(d.TableAt(m.Opened), d.Table)
+}
+
+// unaccounted reports whether a feeder may be off by the newest step, though no table lets this desk take that one.
+// The next step claims to know it, so gateways would close every such feeder that it left out.
+func (d *Desk) unaccounted(f *feeder) bool {
+	newest := d.ledger.Newest()
+	return newest.Slot > d.newest && newest.Action(f.at) != step.Release && (!f.seen || f.state == out)
 }
 
 // withTrips returns a step that opens only some of its feeders, and keeps the others.
@@ -158,12 +177,12 @@ func withTrips(m step.Motion, open []int) *step.Motion {
 	return &m
 }
 
-func (d *Desk) take(m *step.Motion, now time.Time) {
+func (d *Desk) take(m *step.Motion, allowedBy *step.Table, now time.Time) {
 	// A step that was overdue, or that a cut has kept from this host, does not show that the order has gone on.
 	stillLapsed := m.Order.Given == d.Standing.Order.Given && !d.live(now) && m.Opened.After(d.started) && now.After(m.Expires)
 	d.remember(m)
 	d.noteWords(m)
-	if g, _ := d.Table.Grant(m.Proposer); step.Covers(g, &m.Order) == nil && m.Outranks(&d.Covered) { // Check has found the grant.
+	if g, _ := allowedBy.Grant(m.Proposer); step.Covers(g, &m.Order) == nil && m.Outranks(&d.Covered) { // Check has found the grant.
 		d.Covered = step.Motion{Round: m.Round, Step: step.Step{Order: m.Order, Since: m.Since}}
 	}
 	if m.Outranks(&d.Standing) {

@@ -39,8 +39,13 @@ type feeder struct {
 	why string
 	// fit is set if it is known to be closed, and could be closed again. unheard is set if it is too soon to know.
 	fit, unheard bool
-	// sheds is set if its load is off by an order, and counts if that goes towards the amount.
-	sheds, counts, spared, permit bool
+	// sheds is set from when an order's trip shows until the feeder is seen closed. No other is opened in its place meanwhile.
+	sheds bool
+	// stays is set if it sheds, and no close may have reached it. Only such load lets other feeders come back.
+	stays          bool
+	spared, permit bool
+	// bar is why the order could not close it now, if that is known.
+	bar string
 	// seen is set if a gateway says where it stands, closer if that is the one that can close it, and watchOnly if it only pretends.
 	seen, closer, watchOnly bool
 	// mayOpen is set while its trip is awaited, even if that has been taken back.
@@ -64,8 +69,16 @@ type feeder struct {
 // kept reports whether the next step names the feeder, unless it lets it go.
 func (f *feeder) kept() bool { return f.turn.wanted() || f.again }
 
+// swaps reports whether a feeder is spared and can come back, so that another is to take its place first.
+func (f *feeder) swaps() bool {
+	return f.spared && f.state == off && f.bar == "" && f.turn.Owed.IsZero()
+}
+
+// counts reports whether its load stays off, towards the amount.
+func (f *feeder) counts() bool { return f.stays && !f.swaps() }
+
 // closable reports whether it counts towards the order, and a release would reach it. Otherwise releases would pile up at its gateway.
-func (f *feeder) closable() bool { return f.counts && f.closer }
+func (f *feeder) closable() bool { return f.counts() && f.closer }
 
 // switched reports whether the mesh may shed the feeder, or has.
 func (f *feeder) switched() bool { return f.Ordered || f.UnderFrequency || f.turn.Held || f.inStep }
@@ -76,31 +89,31 @@ func (f *feeder) missed() bool { return f.state == silent && f.switched() }
 // expected reports whether a feeder that is missed may only be waiting for its gateway's first report.
 func (f *feeder) expected() bool { return f.missed() && f.unheard }
 
-// survey returns the table's feeders as they stand.
-func (d *Desk) survey(now time.Time) []*feeder {
-	d.heedClock(now)
+// survey returns the table's feeders as they stand, for an order that began at some time.
+func (d *Desk) survey(began, now time.Time) []*feeder {
 	d.observe(d.Table.Feeders, now)
 	all, drill := make([]*feeder, len(d.Table.Feeders)), d.drill()
 	for i, at := range d.Table.Feeders {
-		all[i] = d.look(at, drill, now)
+		all[i] = d.look(at, drill, began, now)
 	}
 	return all
 }
 
-func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
+func (d *Desk) look(at int, drill bool, began, now time.Time) *feeder {
 	t := d.turn(at)
 	f := &feeder{Feeder: d.Table.Feeder(at), at: at, turn: t, load: d.load(at, nil), watchOnly: t.isOff() && t.WatchOnly}
-	f.inStep = d.Standing.Action(at) != step.Release
+	f.inStep, f.spared, f.opened = d.Standing.Action(at) != step.Release, d.Board.Spares(at), d.Board.OpenedBy(at).Slot > 0
 	f.mayClose = t.isOff() && !t.wanted() && !t.Withdrawn && now.Before(t.Expires.Add(closeTakes))
 	s, seen := d.sight(at, now)
 	if seen {
 		f.load, f.permit, f.seen, f.closer = d.load(at, s.MW), s.Permit, true, s.closer
-		f.unmoved = s.Alarm == "missed" || s.Alarm == "held_back"
+		f.unmoved, f.bar = s.Alarm == "missed" || s.Alarm == "held_back", d.barOf(f, s, began, now)
 		f.watchOnly = s.watchOnly && (t.WatchOnly || !t.isOff())
 		f.judge(s, d.stepOrder(s), drill)
 		f.judgeRelease(s, d.stepOrder(s))
 	} else {
 		f.state, f.why, f.unheard = silent, d.whySilent(at, now), d.unheard(at, now)
+		f.bar = f.why
 	}
 	inLine := seen && d.stepOrder(s).Waits && now.Sub(t.learned) < step.ValidFor+confirmWithin
 	waited := seen && t.inLine() && d.live(now)
@@ -110,21 +123,52 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 	switch {
 	case t.wanted() && t.undecided() && (awaited || deaf):
 		f.state, f.why = opening, ""
-	case awaited && t.Held && !t.wanted() && (t.isOff() || f.unheard),
+	case awaited && t.Held && !t.wanted() && (t.isOff() || f.unheard) && (seen || !d.down() && now.Before(t.Expires.Add(closeTakes))),
 		seen && f.mayClose && !s.knows(t.Changed, t),
 		seen && t.undecided() && !t.wanted() && now.Sub(t.learned) < TakeOverAfter: // The answer to the next renewal tells.
 		f.state, f.why = closing, ""
-	case t.Held && f.state == silent:
+	case f.opened && f.state == silent && d.lastRead(at) == report.Open:
+		f.why += ", and it was last seen off"
+	case (t.Held || f.opened) && f.state == silent:
 		f.why += ", and it may be off"
 	}
 	f.mayOpen = f.state == opening || seen && t.overtaken() && (now.Sub(t.Tripped) < confirmWithin || deaf)
 	if t.isOff() || f.mayOpen {
 		f.load = cmp.Or(t.Load, d.load(at, nil))
 	}
-	f.sheds = t.isOff() && (t.wanted() || seen && (t.Withdrawn || s.knows(t.Changed, t)) && !f.mayClose) && (drill || !t.WatchOnly)
-	f.opened = d.Board.OpenedBy(at).Slot > 0
-	d.setSpared(f, d.Board.Spares(at))
+	f.sheds = t.isOff() && (drill || !t.WatchOnly) && !f.heldByName()
+	// An order goes by what it has found off. Of its own releases it needs word.
+	stillOpen := t.Withdrawn || t.Released.Before(began) || seen && (s.knows(t.Changed, t) || s.sent.After(t.Expires))
+	f.stays = f.sheds && (t.wanted() || stillOpen && !f.mayClose)
 	return f
+}
+
+// heldByName reports whether the orders have let go of a feeder that a dispatcher keeps open.
+func (f *feeder) heldByName() bool { return f.opened && !f.turn.wanted() }
+
+// barOf says why an order that began at some time could not close a feeder. A gateway of an earlier release gives no reason of its own.
+func (d *Desk) barOf(f *feeder, s sight, began, now time.Time) string {
+	switch {
+	case f.opened:
+		return "it is open by name, until `qmesh close`"
+	case d.Board.Halts(began, now):
+		return d.Table.Authority + " stands down, or has since the order began"
+	case !s.closer:
+		return d.whySilent(f.at, now)
+	case s.CannotClose != "":
+		return s.CannotClose
+	case d.haltedAt(f.at, began):
+		return "its gateway stands down for another authority, or has since the order began"
+	case s.LockedOut:
+		return "its lockout is set, or cannot be read"
+	case !f.turn.isOff():
+		return ""
+	case f.turn.lockedOut.After(began):
+		return "its lockout has been set, so it takes a new order"
+	case !s.Permit:
+		return "its gateway has no permit to close it"
+	}
+	return ""
 }
 
 // judgeRelease says what has become of the release of a feeder that still reads open.
@@ -136,8 +180,8 @@ func (f *feeder) judgeRelease(s sight, o *report.Order) {
 	}
 	barred := o.Wants == report.Closed && o.Stage == report.Barred && (o.Slot >= t.Changed || t.Owed.IsZero())
 	// Only a report from after the step's end shows that it was not carried out at the last moment.
-	f.mayClose = !barred && (f.mayClose || s.Permit && !t.Withdrawn && s.sent.Before(t.Expires))
-	f.unbarred = !f.mayClose && s.closer && s.Permit && !s.LockedOut
+	f.mayClose = !barred && !f.opened && (f.mayClose || s.Permit && !t.Withdrawn && s.sent.Before(t.Expires))
+	f.unbarred = !f.mayClose && s.closer && s.Permit && !s.LockedOut && !f.opened && s.CannotClose == ""
 	f.again = f.unbarred && (!barred || step.NotesIn(o.ID).Withdraws)
 }
 
@@ -146,7 +190,7 @@ func (f *feeder) judge(s sight, o *report.Order, drill bool) {
 	case t.isOff() && t.wanted():
 		f.state = off
 	case t.isOff():
-		f.state, f.why = failedToClose, cmp.Or(s.Why, "it still reads open")
+		f.state, f.why = failedToClose, cmp.Or(s.Why, s.CannotClose, "it still reads open")
 	case s.Position == report.Open:
 		f.state, f.shedAside = out, s.OtherShed
 		if o.Wants == report.Closed && o.Before == report.Open && o.Undone {
@@ -173,6 +217,8 @@ func (f *feeder) unfit(s sight, drill bool) string {
 		return "its gateway is of version 6 or older"
 	case s.LockedOut:
 		return "its lockout would keep it from closing again"
+	case f.opened:
+		return "it has been opened by name, and its gateway has yet to sign that it is closed"
 	case s.OtherShed:
 		return "an operator's shed would keep it from closing again"
 	case !s.closer:

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,7 +10,8 @@ import (
 
 // standing returns a planner for the standing order, and the dispatcher here that has most rights in it, if any.
 func (d *Desk) standing(now time.Time) (p *planner, dispatcher string) {
-	p = &planner{Desk: d, feeders: d.survey(now), now: now, asDrill: d.Standing.Drill}
+	d.heedClock(now)
+	p = &planner{Desk: d, feeders: d.survey(d.Standing.Began(), now), now: now, asDrill: d.Standing.Drill}
 	p.order, p.began = d.Table.Carried(&d.Standing), d.Standing.Began()
 	for _, agent := range d.Dispatchers {
 		rights, granted := p.rightsOf(agent)
@@ -17,7 +19,9 @@ func (d *Desk) standing(now time.Time) (p *planner, dispatcher string) {
 			p.rights, dispatcher = rights, agent
 		}
 	}
-	if slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.turn.overruled(p.began) && d.stoodStill(f.turn.On) }) {
+	if slices.ContainsFunc(p.feeders, func(f *feeder) bool {
+		return f.turn.overruled(p.began) && d.stoodStill(latest(p.began, cmp.Or(f.turn.EarliestOn, f.turn.On)), f.turn.On)
+	}) {
 		d.Yielded = p.began
 	}
 	p.noteRetrips()
@@ -63,18 +67,29 @@ func (p *planner) mayLend(dispatcher string) bool {
 	return err == nil && (p.Table.Continues(&p.Standing, &p.Covered) || step.Covers(g, &p.order) != nil)
 }
 
+// goesOn reports whether the order needs further steps. One that a stand-down has ended switches nothing, but it frees the limit of
+// the feeders that others close. So it must not lapse while the stand-down lasts.
+func (p *planner) goesOn() bool {
+	if p.halted(p.now) {
+		return p.down() && slices.ContainsFunc(p.feeders, (*feeder).kept) || len(p.failed()) > 0 || p.owesWords()
+	}
+	return p.unfinished() || p.crossed() || p.owesWords()
+}
+
 // Next returns the step that this host should propose now, or nil, and as which dispatcher.
 func (d *Desk) Next(now time.Time) (next *step.Step, dispatcher string) {
 	p, dispatcher := d.standing(now)
 	pause := now.Sub(d.Standing.Opened)
 	renewAfter, leads := p.turnComes()
-	if d.halted(now) || d.awaitsOrder(now) || !p.mayLend(dispatcher) || !leads && pause < renewAfter || pause >= leadFor || !d.live(now) || !p.unfinished() && !d.crossed() && !d.owesWords() {
+	if d.awaitsOrder(now) || !p.mayLend(dispatcher) || !leads && pause < renewAfter || pause >= leadFor || !d.live(now) || !p.goesOn() {
 		return nil, ""
 	}
 	var m moves
 	switch {
 	case pause >= stalledAfter, d.resuming(now): // What is known is old, so a renewal first asks the gateways.
 	case pause >= RenewEvery && d.held: // A long sag must not let the order lapse.
+	case d.halted(now):
+		m.withdraw, m.words = p.failed(), p.owesWords()
 	default:
 		m = p.next()
 	}

@@ -95,7 +95,7 @@ func anotherOrder(b *report.Breaker) string {
 
 // showOpened has the breakers that stand open by name read so.
 func (p *planner) showOpened() {
-	for _, f := range where(p.feeders, func(f *feeder) bool { return f.opened && f.state == out }) {
+	for _, f := range where(p.feeders, func(f *feeder) bool { return f.opened && (f.state == out || f.state == failedToClose) }) {
 		f.state, f.why, f.shedAside = opened, "", false
 	}
 }

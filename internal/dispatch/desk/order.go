@@ -110,27 +110,26 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 	if !p.drill() { // A shed waits for no report, so the first step has a last resort.
 		line = append(line, p.line(p.worthATry)...)
 	}
-	open := p.makeUp(line)
-	willBeOff := func(f *feeder) bool { return f.counts || f.mayOpen && !f.spared }
-	surplusKW := loadKW(open...) - p.shortKW()
-	restore := p.dispensable(p.longestOff((*feeder).closable), surplusKW)
-	m := p.afford(moves{open: open})
+	comesBack := func(f *feeder) bool {
+		return f.mayClose || f.spared && f.bar == "" && (f.state == off || f.again) && p.mayRelease(f)
+	}
+	willBeOff := func(f *feeder) bool { return (f.sheds || f.mayOpen && !f.spared) && !comesBack(f) }
+	// The plan has all that is to open. Its first step leaves out what must wait until a close is seen.
+	open := pick(line, int64(p.order.KW)-p.offKW(willBeOff), min(p.roomKW(), p.tripsLeftKW()))
+	surplusKW := loadKW(open...) + p.offKW(willBeOff) - int64(p.order.KW)
+	closable := func(f *feeder) bool { return willBeOff(f) && f.closable() }
+	restore := p.dispensable(p.longestOff(closable), surplusKW)
+	m := p.afford(moves{open: p.makeUp(open)})
 	if len(open) == 0 {
 		if m.withdraw = p.failed(); m.none() && !p.down() {
 			m.release = p.stage(spare(restore, p.surplusKW()))
 		}
 	}
-	later := p.longestOff(func(f *feeder) bool { return willBeOff(f) && !f.closable() })
+	later := p.longestOff(func(f *feeder) bool { return willBeOff(f) && !closable(f) })
 	restore = append(restore, p.dispensable(later, surplusKW-loadKW(restore...))...)
-	if p.down() {
-		restore = nil
-	}
-	keep := where(p.feeders, func(f *feeder) bool { return willBeOff(f) && !slices.Contains(restore, f) })
-	restore = append(where(p.feeders, func(f *feeder) bool {
-		return f.mayClose || f.spared && !f.counts && (f.state == off || f.again) && p.mayRelease(f)
-	}), restore...)
-	held := where(restore, func(f *feeder) bool { return f.opened })
-	restore = where(restore, func(f *feeder) bool { return !f.opened })
+	restore = where(restore, func(f *feeder) bool { return !p.down() && !f.opened && (f.bar == "" || !f.closer) })
+	keep := where(slices.Concat(p.feeders, p.abandoned()), func(f *feeder) bool { return willBeOff(f) && !slices.Contains(restore, f) })
+	restore = append(where(p.feeders, comesBack), restore...)
 	waiting := slices.DeleteFunc(line, func(f *feeder) bool { return slices.Contains(open, f) })
 	var asker string
 	if p.order.Approver != "" {
@@ -138,9 +137,10 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 		p.narrow(open, keep, waiting)
 	}
 	first, warnings := p.step(m), p.warnings(open, keep, waiting)
-	if len(held) > 0 {
+	if held := where(p.feeders, func(f *feeder) bool { return f.opened && f.turn.isOff() }); len(held) > 0 {
 		warnings = append(warnings, "these are open by name, and stay off until `qmesh close`: "+names(held))
 	}
+	warnings = append(warnings, p.bars(open, keep)...)
 	return first, &qmeshv1.OrderResponse{
 		Open: p.views(open), Keep: p.views(keep), Restore: p.views(restore), Waiting: p.views(waiting),
 		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: warnings, Digest: p.digest(*first, slices.Concat(open, keep)),
@@ -158,6 +158,17 @@ func (d *Desk) digest(first step.Step, off []*feeder) string {
 		shown = fmt.Append(shown, " ", f.at)
 	}
 	return fmt.Sprintf("%.8x", sha256.Sum256(shown))
+}
+
+// bars names the feeders of a plan that it could not close, by their causes.
+func (p *planner) bars(open, keep []*feeder) (lines []string) {
+	if unseen := where(keep, func(f *feeder) bool { return f.sheds && !f.seen }); len(unseen) > 0 {
+		lines = append(lines, "these count as off, and were only last seen so: "+names(unseen))
+	}
+	if p.down() {
+		return lines
+	}
+	return append(lines, cannotClose(where(slices.Concat(keep, open), func(f *feeder) bool { return f.seen && !f.opened }))...)
 }
 
 func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
@@ -183,7 +194,7 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	relief := pick(waiting, int64(p.order.KW), math.MaxInt64)
 	warn(rotates && (usualKW(relief...) > room || slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) > room })),
 		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.rights.LimitKW))
-	due := where(keep, p.due)
+	due := where(keep, func(f *feeder) bool { return p.due(f) && f.bar == "" })
 	warn(len(due) > 0 && !p.down(), "these stay off only until the next in line can take their place, after any stages: %s", names(due))
 	warn(len(blind) > 0, "no gateway has reported on %d of the feeders to open", len(blind))
 	doubted := where(open, func(f *feeder) bool { return f.load.KW >= credible*f.UsualKW })

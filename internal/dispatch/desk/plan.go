@@ -61,31 +61,37 @@ func (p *planner) named(f *feeder) bool {
 // mustKeep reports whether the voters would hold a step that left a feeder out.
 func (p *planner) mustKeep(f *feeder) bool { return f.inStep && !p.rights.MaySwitch(f.Group) }
 
-// surplusKW is how much more than the order is off. It is negative for a shortfall.
-func (p *planner) surplusKW() int64 {
-	return loadKW(where(p.feeders, func(f *feeder) bool { return f.counts })...) - int64(p.order.KW)
+// offKW adds up the load of some of the feeders that are off, among them those that have left the table.
+func (p *planner) offKW(among func(*feeder) bool) int64 {
+	return loadKW(where(p.feeders, among)...) + loadKW(where(p.abandoned(), among)...)
 }
+
+// surplusKW is how much more than the order stays off, and so may come back. It is negative for a shortfall.
+func (p *planner) surplusKW() int64 { return p.offKW((*feeder).counts) - int64(p.order.KW) }
 
 // shortKW is what will still be missing once the breakers that are awaited have opened.
 func (p *planner) shortKW() int64 {
-	return -p.surplusKW() - loadKW(where(p.feeders, func(f *feeder) bool { return f.mayOpen && !f.spared })...)
+	return int64(p.order.KW) - p.offKW(func(f *feeder) bool { return f.sheds && !f.swaps() || f.mayOpen && !f.spared })
 }
 
 // roomKW is what the limit leaves. It counts the feeders that have not been seen to close, and those that the voters count.
-// One that has left the table may never be, so it counts under later orders only while it reads open.
 func (p *planner) roomKW() int64 {
-	gone := where(p.gone(), func(f *feeder) bool { return f.seen || !p.inherited(f) })
 	held := where(p.feeders, func(f *feeder) bool { return f.turn.Held || p.mustKeep(f) })
 	_, counted := p.charged()
-	return int64(p.rights.LimitKW) - usualKW(slices.Concat(gone, held, counted)...)
+	return int64(p.rights.LimitKW) - usualKW(slices.Concat(p.abandoned(), held, counted)...)
 }
 
 // gone returns the feeders that have left the table while they were off.
 func (p *planner) gone() (feeders []*feeder) {
 	for _, at := range p.unlisted() {
-		feeders = append(feeders, p.look(at, p.drill(), p.now))
+		feeders = append(feeders, p.look(at, p.drill(), p.began, p.now))
 	}
 	return feeders
+}
+
+// abandoned returns those of them that count. One may never be seen again, so it counts under later orders only while it reads open.
+func (p *planner) abandoned() []*feeder {
+	return where(p.gone(), func(f *feeder) bool { return f.seen || !p.inherited(f) })
 }
 
 func (p *planner) tripsLeftKW() int64 { return int64(p.Table.TripsLeft(p.rights, &p.ledger, p.now)) }
@@ -94,7 +100,7 @@ func (p *planner) moving() bool {
 	return slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.state == opening || f.state == closing })
 }
 
-// line returns the feeders that the order may shed, in the order of their turns.
+// line returns the feeders that the order may shed, in the order of their turns. Those that could not come back are a last resort.
 func (p *planner) line(eligible func(*feeder) bool) []*feeder {
 	recent := func(f *feeder) (turn time.Time) {
 		if p.now.Sub(f.turn.Tripped) < sameEmergency {
@@ -108,10 +114,14 @@ func (p *planner) line(eligible func(*feeder) bool) []*feeder {
 		return f.Ordered && !f.spared && !f.opened && !f.turn.Held && eligible(f) && p.rights.MaySwitch(f.Group) && p.Table.MayOpen(&p.order, f.at) == nil
 	})
 	slices.SortStableFunc(line, func(a, b *feeder) int {
-		return cmp.Or(cmp.Compare(share(a), share(b)), recent(a).Compare(recent(b)),
+		return cmp.Or(barredLast(a, b), cmp.Compare(share(a), share(b)), recent(a).Compare(recent(b)),
 			cmp.Compare(a.Priority, b.Priority), a.turn.Tripped.Compare(b.turn.Tripped), cmp.Compare(a.Group, b.Group))
 	})
 	return line
+}
+
+func barredLast(a, b *feeder) int {
+	return cmp.Compare(min(len(a.bar), 1), min(len(b.bar), 1))
 }
 
 // rested is the line of those that are fit, that no person has closed against this order, and that it has not had off within some time.
@@ -169,15 +179,10 @@ func (p *planner) failed() []*feeder {
 	})
 }
 
-// awaitsReports reports whether a feeder that had failed to close counts no more only because this host has been cut off.
-func (p *planner) awaitsReports() bool {
-	return !p.couldHear(p.now) && slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.turn.isOff() && !f.turn.wanted() && !f.seen && !f.mayClose })
-}
-
 // next returns what to switch now.
 func (p *planner) next() moves {
 	open := pick(p.retries(), math.MaxInt64, p.tripsLeftKW())
-	if len(open) == 0 && !p.awaitsReports() {
+	if len(open) == 0 {
 		open = p.makeUp(p.rested(p.rights.Rotation / 2))
 	}
 	makeUp := p.afford(moves{open: open})
@@ -190,7 +195,7 @@ func (p *planner) next() moves {
 	if slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.kept() && !p.named(f) }) {
 		return moves{names: true}
 	}
-	due := where(p.longestOff((*feeder).closable), p.due)
+	due := where(p.longestOff((*feeder).closable), func(f *feeder) bool { return p.due(f) && f.bar == "" })
 	if p.descending() {
 		due = where(due, func(f *feeder) bool { return !f.Ordered }) // One that has become exempt waits for nothing.
 	}
@@ -198,7 +203,9 @@ func (p *planner) next() moves {
 	if len(release) == 0 {
 		release = p.stage(p.unneeded())
 	}
-	uncounted := p.longestOff(func(f *feeder) bool { return f.state == off && !f.counts }) // They are spared, or only pretended.
+	uncounted := p.longestOff(func(f *feeder) bool {
+		return f.state == off && (!f.sheds || f.spared && f.bar == "" && !slices.Contains(release, f)) // The first only pretends.
+	})
 	if release = append(release, uncounted...); len(release) > 0 || len(due) == 0 {
 		return moves{release: release}
 	}
@@ -211,7 +218,7 @@ func (p *planner) step(m moves) *step.Step {
 	for _, f := range p.feeders {
 		if slices.Contains(m.open, f) {
 			s.Open = append(s.Open, f.at)
-		} else if p.mustKeep(f) || f.kept() && !slices.Contains(m.release, f) && !slices.Contains(m.withdraw, f) {
+		} else if p.mustKeep(f) || p.unaccounted(f) || f.kept() && !slices.Contains(m.release, f) && !slices.Contains(m.withdraw, f) {
 			s.Keep = append(s.Keep, f.at)
 		}
 	}
@@ -236,6 +243,6 @@ func drops(s *step.Step, earlier *step.Motion) bool {
 // unfinished reports whether further steps could still switch something.
 func (p *planner) unfinished() bool {
 	return p.order.KW > 0 || slices.ContainsFunc(p.feeders, func(f *feeder) bool {
-		return f.turn.Held && (f.state != failedToClose || f.permit)
+		return f.turn.Held && !(f.heldByName() && f.turn.isOff()) && (f.state != failedToClose || f.permit)
 	})
 }

@@ -45,13 +45,10 @@ func (d *Desk) releaseOf(at int, tripped uint64) (release *step.Motion) {
 	return release
 }
 
-// stoodStill reports whether a moment lay in a stall of the standing order that has since ended.
-func (d *Desk) stoodStill(moment time.Time) bool {
-	at := slices.IndexFunc(d.recent, func(m *step.Motion) bool { return m.Opened.After(moment) })
-	if at < 0 {
-		return false
-	}
-	next := d.recent[at]
-	before := d.step(next.After)
-	return before != nil && next.Opened.Sub(before.Opened) >= stalledAfter
+// stoodStill reports whether a stall that has since ended reached into a span of time.
+func (d *Desk) stoodStill(from, until time.Time) bool {
+	return slices.ContainsFunc(d.recent, func(next *step.Motion) bool {
+		before := d.step(next.After)
+		return before != nil && next.Opened.After(from) && !before.Opened.After(until) && next.Opened.Sub(before.Opened) >= stalledAfter
+	})
 }

@@ -93,9 +93,10 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		h.refused = clip(r.Refused)
 	}
 	for _, at := range own {
-		if i := slices.IndexFunc(r.Breakers, func(b report.Breaker) bool { return b.Name == d.Table.Feeder(at).Name }); i >= 0 {
+		name, renamed := d.Table.Feeder(at).Name, d.Table.Successor(at)
+		if i := slices.IndexFunc(r.Breakers, func(b report.Breaker) bool { return b.Name == name || renamed != nil && b.Name == renamed.Name }); i >= 0 {
 			b := r.Breakers[i]
-			b.Why, h.breakers[at] = clip(b.Why), &b
+			b.Why, b.CannotClose, h.breakers[at] = clip(b.Why), clip(b.CannotClose), &b
 		}
 	}
 	d.reports[from], d.Watches[from] = h, r.WatchOnly
@@ -177,6 +178,14 @@ func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
 		}
 	}
 	return s, seen
+}
+
+// lastRead returns where a feeder's closer has last said that it stands, however long ago.
+func (d *Desk) lastRead(at int) report.Position {
+	if h := d.reports[d.Table.Gateways(at)[0]]; h != nil && h.breakers[at] != nil {
+		return h.breakers[at].Position
+	}
+	return report.Unknown
 }
 
 // unseen reports whether no gateway says where a feeder of the table stands.
@@ -284,9 +293,12 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 // stillOpen ends the outage of a feeder that reads open, if it is no longer the trip of that outage which keeps it so.
 func (d *Desk) stillOpen(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
+	if t.lastOpen = s.at; s.LockedOut && s.closer {
+		t.lockedOut = s.at
+	}
 	closedSince := o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done && !t.Off.After(t.Released) && !t.Off.After(cmp.Or(o.Took, t.Off))
 	switch tripped := o.Slot == t.Slot && o.Wants == report.Open; {
-	case !t.wanted() && (closedSince || s.OtherShed && s.knows(t.Changed, t)):
+	case !t.wanted() && (closedSince || s.OtherShed && s.knows(t.Changed, t) && d.Board.OpenedBy(at).Slot == 0):
 		d.end(at, o.Took, now)
 		t.Held = false
 	case tripped && t.OffBy != 0 && o.Before == report.Closed && t.Off.Before(t.Tripped):
@@ -314,6 +326,9 @@ func (d *Desk) end(at int, on, now time.Time) {
 		d.Ended = append(d.Ended, outage)
 	}
 	t.On, t.OffBy, t.ended = cmp.Or(on, latest(now, t.Off)), 0, now
+	if t.EarliestOn = (time.Time{}); outage.EndUnseen {
+		t.EarliestOn = latest(t.Off, t.lastOpen)
+	}
 }
 
 // closedAt returns when a feeder that was off has closed, or zero. Its last move may be another's, long after that.
@@ -347,7 +362,7 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 		if t.waits && !waits && !t.waited { // Its time to show begins only now, and no liar can begin it again.
 			t.learned, t.waited = now, true
 		}
-		t.waits = waits
+		t.waits, t.waitAlarmed = waits, t.waitAlarmed || s.Alarm != "" && (waits || t.waited && s.at.Sub(t.learned) < time.Second)
 	}
 	switch {
 	case !s.knows(t.Changed, t):
@@ -391,5 +406,5 @@ func (d *Desk) missedTrip(t *Turn, s sight) bool {
 	alarmed := s.Alarm != "" && o.Slot == t.Slot && (s.Alarm != "mismatched" || o.Stage == report.Done) // Until then it is an older shed's.
 	overdue := s.at.Sub(t.learned) >= confirmWithin && s.sent.Sub(t.Tripped) >= confirmWithin
 	onlyKept := t.Changed != t.Slot && o.Wants != report.Open
-	return s.refused != "" || onlyKept || !o.Waits && !t.waits && (alarmed && !t.waited || overdue) // The alarm may be that of the wait.
+	return s.refused != "" || onlyKept || !o.Waits && !t.waits && (alarmed && (!t.waited || o.Stage == report.Sent && !t.waitAlarmed) || overdue)
 }

@@ -2,15 +2,18 @@ package desk
 
 // relieve returns the next moves of a rotation. It opens feeders only if that lets one of those that are due come back.
 func (p *planner) relieve(due []*feeder) moves {
-	line := p.rested(max(p.order.Rotation(), p.rights.Rotation) / 2)
-	needKW, roomKW := p.shortKW(), min(p.roomKW(), p.tripsLeftKW())
+	line := where(p.rested(max(p.order.Rotation(), p.rights.Rotation)/2), func(f *feeder) bool { return f.bar == "" })
+	// A close that is awaited may fail, and leave a surplus. One that is no longer awaited, and that nobody reports on, relieves nobody.
+	awaitedKW := p.offKW(func(f *feeder) bool { return f.mayClose && f.sheds })
+	needKW := -p.surplusKW() - awaitedKW - p.offKW(func(f *feeder) bool { return f.mayOpen && !f.spared })
+	roomKW := min(p.roomKW(), p.tripsLeftKW())
 	var open []*feeder
 	for _, f := range due {
 		if relief := pick(line, needKW+loadKW(f), roomKW); loadKW(relief...) >= needKW+loadKW(f) {
 			open, needKW = relief, needKW+loadKW(f)
 		}
 	}
-	if len(open) > 0 || p.moving() {
+	if len(open) > 0 || p.moving() || awaitedKW > 0 {
 		return moves{open: open}
 	}
 	release, relief := p.makeRoom(where(due, p.named), line)

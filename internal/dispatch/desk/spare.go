@@ -73,17 +73,13 @@ func (d *Desk) mustSay(at int, spared bool, now time.Time) bool {
 	return d.Board.Spares(at) != spared || !d.knowsAll() || len(d.whose(now, differs)) > 0
 }
 
-// setSpared keeps a spared feeder from counting towards the amount, since it is to come back. In a stand-down it cannot.
-func (d *Desk) setSpared(f *feeder, spared bool) {
-	f.spared, f.counts = spared, f.sheds && (!spared || d.down())
-}
-
-// surveyAfter is survey, as if some directives had been saved.
+// surveyAfter is survey for a new order, as if some directives had been saved.
 func (d *Desk) surveyAfter(directives []*step.Directive, now time.Time) []*feeder {
-	feeders := d.survey(now)
+	d.heedClock(now)
+	feeders := d.survey(now, now)
 	for _, given := range directives {
 		for _, f := range where(feeders, func(f *feeder) bool { return slices.Contains(given.Feeders, f.at) }) {
-			d.setSpared(f, given.Do == step.Spare)
+			f.spared = given.Do == step.Spare
 		}
 	}
 	return feeders

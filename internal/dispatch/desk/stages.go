@@ -9,10 +9,11 @@ import (
 )
 
 // longestOff returns those of some feeders that the order may release, from the one that has been off longest.
+// One that fails to close again and again must not keep the others waiting.
 func (p *planner) longestOff(among func(*feeder) bool) []*feeder {
 	list := where(p.feeders, func(f *feeder) bool { return among(f) && p.mayRelease(f) })
 	slices.SortStableFunc(list, func(a, b *feeder) int {
-		return cmp.Or(a.turn.Tripped.Compare(b.turn.Tripped), cmp.Compare(b.Priority, a.Priority))
+		return cmp.Or(a.turn.Owed.Compare(b.turn.Owed), a.turn.Tripped.Compare(b.turn.Tripped), cmp.Compare(b.Priority, a.Priority))
 	})
 	return list
 }
@@ -33,7 +34,7 @@ func (p *planner) dispensable(list []*feeder, surplusKW int64) []*feeder {
 	early := where(list, func(f *feeder) bool {
 		return !p.due(f) && (p.order.KW == 0 || p.inherited(f) || !f.turn.Owed.IsZero() || p.now.Sub(f.turn.Tripped) >= p.rights.Rotation)
 	})
-	return spare(append(where(list, p.due), early...), surplusKW)
+	return spare(slices.SortedStableFunc(slices.Values(append(where(list, p.due), early...)), barredLast), surplusKW)
 }
 
 // unneeded returns what the stages have yet to bring back, as things stand.
@@ -44,7 +45,7 @@ func (p *planner) unneeded() []*feeder {
 // descending reports whether earlier orders have left more off than this one needs. The rotation then waits for the stages,
 // or it would bring all of that back at once.
 func (p *planner) descending() bool {
-	own := where(p.feeders, func(f *feeder) bool { return f.counts && !p.inherited(f) })
+	own := where(p.feeders, func(f *feeder) bool { return f.counts() && !p.inherited(f) })
 	return len(spare(where(p.longestOff((*feeder).closable), p.inherited), p.surplusKW()-loadKW(own...))) > 0
 }
 
@@ -73,7 +74,6 @@ func (p *planner) stage(list []*feeder) []*feeder {
 	if list = where(list, p.named); len(list) == 0 || slices.ContainsFunc(p.feeders, p.delaysStage) || slices.ContainsFunc(p.recent, p.wasStage) {
 		return nil
 	}
-	// One that fails again and again must not keep the others waiting.
-	slices.SortStableFunc(list, func(a, b *feeder) int { return a.turn.Owed.Compare(b.turn.Owed) })
+	slices.SortStableFunc(list, func(a, b *feeder) int { return cmp.Or(barredLast(a, b), a.turn.Owed.Compare(b.turn.Owed)) })
 	return append(spare(list[1:], int64(p.order.StageKW)-loadKW(list[0])), list[0])
 }

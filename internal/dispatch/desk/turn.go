@@ -30,6 +30,8 @@ type Turn struct {
 	// Off is when it was seen to open, and On when it was seen to close again.
 	Off time.Time `json:"off,omitzero"`
 	On  time.Time `json:"on,omitzero"`
+	// EarliestOn is when it was last seen open, if nothing dates its close.
+	EarliestOn time.Time `json:"earliestOn,omitzero"`
 	// OffBy is the slot that Off belongs to, while it is not known whether a later step has found the feeder closed.
 	OffBy uint64 `json:"offBy,omitempty"`
 	// Load is from before the trip.
@@ -51,8 +53,10 @@ type Turn struct {
 	doubt string
 	// waits is set while its gateway has the trip in line, and if its step has expired so. retried is set if the one before had.
 	waits, retried bool
-	// waited is set once such a wait has ended.
-	waited bool
+	// waited is set once such a wait has ended, and waitAlarmed if its gateway's alarm may be that of the wait.
+	waited, waitAlarmed bool
+	// lastOpen is when it was last reported open, and lockedOut when under a lockout.
+	lastOpen, lockedOut time.Time
 }
 
 const (

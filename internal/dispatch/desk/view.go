@@ -78,7 +78,7 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 	}
 	v.Concerns = p.orderConcerns(v)
 	p.feeders = append(p.feeders, p.gone()...)
-	shed := where(p.feeders, func(f *feeder) bool { return f.turn.isOff() && (v.GetWatchOnly() || !f.turn.WatchOnly) })
+	shed := where(p.feeders, func(f *feeder) bool { return f.sheds })
 	v.OffMw, v.UnseenMw = megawatts(loadKW(shed...)), megawatts(loadKW(where(shed, func(f *feeder) bool { return !f.seen })...))
 	for _, f := range p.feeders { // A failure stays in view for as long as its order stands.
 		if f.state == on && f.turn.Failed != "" && f.turn.Failed != openedByOthers && !f.turn.Tripped.Before(p.began) {

@@ -29,6 +29,8 @@ type world struct {
 	saved    []*step.Motion
 	directed []*step.Directive
 	desks    [2]*desk.Desk
+	// tableBefore, unless nil, is that of all steps so far.
+	tableBefore *step.Table
 	// astray, unless nil, is a desk whose clock is off by skew. It hears all, and its host can open no round.
 	astray   *desk.Desk
 	skew     time.Duration
@@ -49,6 +51,8 @@ type breaker struct {
 	report.Breaker
 	mw    float64
 	stuck bool
+	// unguarded is set if its gateway holds every close back, and leaves it due.
+	unguarded bool
 	// named is set if the last step that its gateway has had names it.
 	named bool
 	// release is the step that has first left it out since, or nil. A gateway that has missed that one reads it before it closes.
@@ -107,6 +111,7 @@ func tens(n int) []float64 { return slices.Repeat([]float64{10}, n) }
 // start gives a desk a copy of a memory, and the last hour's steps one by one, from the newest.
 func (w *world) start(i int, memory desk.Memory) {
 	w.desks[i] = desk.New(w.table, []string{fmt.Sprint("d", i)}, stored(memory), w.now)
+	w.desks[i].TableAt = func(time.Time) *step.Table { return w.tableBefore }
 	for _, given := range slices.Backward(w.directed) {
 		w.desks[i].Directed(given, w.now)
 	}
@@ -223,7 +228,7 @@ func (w *world) obey(b *breaker, m *step.Motion, action step.Action) {
 		case b.Position == report.Closed && (!b.isOpen() || b.believed):
 		case !b.Permit || b.LockedOut || b.OtherShed || b.release.Withdraws:
 			order.Stage, order.Took = report.Barred, time.Time{}
-		case w.sag, w.now.After(b.release.Expires): // The close waits, until its step expires.
+		case w.sag, b.unguarded, w.now.After(b.release.Expires): // The close waits, until its step expires.
 			order.Stage, order.Took = report.Due, time.Time{}
 		default:
 			b.Position, b.Moved, b.Permit, b.moves = report.Closed, w.now, false, append(b.moves, w.now)

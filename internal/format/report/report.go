@@ -120,6 +120,8 @@ type Breaker struct {
 	OtherShed bool `json:"otherShed,omitempty"`
 	// Untripped is set if the gateway knows that no step's trip has left since the breaker last read closed.
 	Untripped bool `json:"untripped,omitempty"`
+	// CannotClose is why a new order could not close it now, a sag aside. While it is closed, that is what would bar a close after a trip.
+	CannotClose string `json:"cannotClose,omitempty"`
 	// Alarm is empty, or its worst: missed, mismatched, held_back or unconfirmed.
 	Alarm string `json:"alarm,omitempty"`
 	Why   string `json:"why,omitempty"`

@@ -73,6 +73,18 @@ func (t *Table) Find(name string) (at int, found bool) {
 	return at, found
 }
 
+// Successor returns the row that has the contact of a retired one under a new name, or nil.
+func (t *Table) Successor(at int) *manifest.Feeder {
+	was := t.Feeder(at)
+	if !was.Retired || was.Point("position") == "" {
+		return nil
+	}
+	return t.Feeder(slices.IndexFunc(t.body.Feeders, func(f manifest.Feeder) bool {
+		differs := func(key string) bool { return f.Point(key) != was.Point(key) }
+		return !f.Retired && f.Gateways[0] == was.Gateways[0] && !slices.ContainsFunc([]string{"protocol", "address", "unit", "outstation", "position"}, differs)
+	}))
+}
+
 // Gateways names the agents that switch a feeder: its closer, and then the standbys.
 func (t *Table) Gateways(at int) []string { return t.body.AgentNames(t.body.Feeders[at].Gateways) }
 
