@@ -74,7 +74,7 @@ func (p *post) enact(ctx context.Context, dispatcher string, given *step.Directi
 		var slot uint64
 		var id string
 		var result *client.Result
-		if slot, id, err = p.put(ctx, dispatcher, given.Body(), step.DirectiveIDPrefix+rand.Text()[:10], true); err == nil {
+		if slot, id, err = p.put(ctx, dispatcher, given.Body(), given.MotionID(rand.Text()[:10]), true); err == nil {
 			result, err = p.awaitTally(ctx, dispatcher, slot, id, given.Body())
 		}
 		if err == nil && result.GetWinner() == step.Switch {

@@ -40,6 +40,8 @@ type directives struct {
 	read bool
 	// changed is when the last new one came.
 	changed time.Time
+	// former holds the stored boards of the authorities that the file no longer names.
+	former []*step.Board
 }
 
 // resumeBoards takes up the stored directives. What may be out of date still holds back, and the history is read for the rest.
@@ -48,6 +50,11 @@ func (g *Gateway) resumeBoards(s state) {
 		kept, found := s.Boards[authority]
 		kept.Lacks = kept.Lacks || !found || s.Directives != g.state.Directives
 		f.keptBoard, f.ledger.Board = kept, &f.Board
+		for other, its := range s.Boards {
+			if g.feeders[other] == nil {
+				f.former = append(f.former, &its.Board)
+			}
+		}
 	}
 	g.halt.Unsure = true
 }
@@ -125,8 +132,26 @@ func (g *Gateway) enterDirective(o *verify.Outcome) bool {
 	return true
 }
 
-// followBoards works out what the stand-downs say now. It needs the gateway's lock.
+// inheritMarks lets the marks follow a feeder that a table has moved to another authority. It needs the gateway's lock.
+func (g *Gateway) inheritMarks() {
+	for _, f := range g.feeders {
+		others := slices.Clone(f.former)
+		for _, other := range g.feeders {
+			if other != f {
+				others = append(others, &other.Board)
+			}
+		}
+		for _, other := range others {
+			if f.table != nil && f.Inherit(f.table, other) {
+				f.changed, g.directed = time.Now(), true
+			}
+		}
+	}
+}
+
+// followBoards works out what the directives say now. It needs the gateway's lock.
 func (g *Gateway) followBoards() {
+	g.inheritMarks()
 	var halt switchgear.Halt
 	var givers []string
 	for i, s := range g.obeyedSources() {

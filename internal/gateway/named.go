@@ -58,7 +58,14 @@ func (g *Gateway) dropClosed() {
 			return false
 		}
 		o := g.outputNamed(given.Breaker)
-		closed := o != nil && o.attempt == nil && o.feeder.of == g.feeders[given.Authority] && o.feeder.of != nil && o.feeder.of.SeenClosed(o.feeder.at, given.Slot)
+		if o == nil || o.attempt != nil || o.feeder.of == nil {
+			return false
+		}
+		f, at := o.feeder.of, o.feeder.at
+		closed := f.SeenClosed(at, given.Slot)
+		if f != g.feeders[given.Authority] { // The feeder has moved, and slots do not compare.
+			closed = f.OpenedBy(at).Slot == 0 && f.Opened[at].Ended.At.After(given.Opened)
+		}
 		if closed {
 			o.Forget(&given.Order)
 		}

@@ -196,30 +196,34 @@ func (d *Desk) Direct(dispatcher string, r *qmeshv1.DirectRequest, now time.Time
 	}
 	switch r.GetAction() {
 	case qmeshv1.DirectRequest_ACTION_STAND_DOWN:
-		return &step.Directive{Do: step.StandDown}, nil
+		return &step.Directive{Do: step.StandDown, Ends: d.Board.Stopping(dispatcher)}, nil
 	case qmeshv1.DirectRequest_ACTION_RESUME:
-		return d.resume(now)
+		return d.resume(dispatcher, now)
 	default:
 		return nil, errors.New("give an action")
 	}
 }
 
-// resume is for every stand-down that shows here, also at a gateway that has missed its end.
-func (d *Desk) resume(now time.Time) (*step.Directive, error) {
-	given := &step.Directive{Do: step.Resume}
-	for _, m := range d.Board.Standing().Down {
-		given.Through = max(given.Through, m.Slot)
-	}
+// resume names every stand-down that shows here, from its giver's own, also at a gateway that has missed its end.
+func (d *Desk) resume(dispatcher string, now time.Time) (*step.Directive, error) {
+	given := &step.Directive{Do: step.Resume, Ends: slices.Concat(d.Board.Stopping(dispatcher), d.Board.Stopping(""))}
 	for _, gateway := range d.gateways() {
 		b, heard := d.boardOf(gateway, now)
-		for _, m := range b.Down {
-			if heard && (m.Slot <= d.Board.Newest.Slot || !d.knowsAll()) { // No liar may have it end one that is yet to come.
-				given.Through = max(given.Through, m.Slot)
+		for _, giver := range b.Givers() {
+			// No liar may have it end one that is yet to come.
+			if slot := b.Down[giver].Slot; heard && slot > 0 && (slot <= d.Board.Newest.Slot || slices.Contains(d.Board.Outlived, slot) || !d.knowsAll()) {
+				given.Ends = append(given.Ends, slot)
 			}
 		}
 	}
+	named := map[uint64]bool{}
+	given.Ends = slices.DeleteFunc(given.Ends, func(slot uint64) (twice bool) {
+		twice, named[slot] = named[slot], true
+		return twice
+	})
 	switch {
-	case given.Through > 0:
+	case len(given.Ends) > 0:
+		given.Through = slices.Max(given.Ends)
 		return given, nil
 	case !d.PastRead && now.Sub(d.started) < step.Lapse: // A slot may stay unknown for good.
 		return nil, errors.New("this host is still reading the history, and knows of no stand-down yet. Try again in five minutes, or use another dispatcher's host")

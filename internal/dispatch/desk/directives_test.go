@@ -52,7 +52,7 @@ func (w *world) direct(i int, action qmeshv1.DirectRequest_Action) *step.Directi
 func (w *world) enact(i int, given *step.Directive) *step.Directive {
 	w.tick()
 	round := w.motion(i, &step.Step{}).Round
-	round.ID = step.DirectiveIDPrefix + "x"
+	round.ID = given.MotionID("x")
 	given = tooltest.Must(step.ReadDirective(round, given.Body(), step.Options(), false))
 	if err := w.table.VoteOnDirective(given, &w.ledger, true); err != nil {
 		w.Fatalf("an honest desk's directive was refused: %v", err)
@@ -419,4 +419,34 @@ func TestDeskWhoseClockIsWrongSeesASlowTripThatWasTakenBack(t *testing.T) {
 	for _, seed := range []uint64{409912766, 409914030, 746590688} {
 		playDirectives(t, seed)
 	}
+}
+
+func TestSecondResumeForALaggingGatewayEndsNoOrderThatFollowedTheFirst(t *testing.T) {
+	w := newWorld(t, 100, tens(8)...)
+	stop := w.direct(0, standDown)
+	w.gateways[3].lie = func(r *report.Report) {
+		r.Boards["north"] = report.Board{Standing: step.Standing{Down: map[string]step.Mark{"d0": {Slot: stop.Slot}}}}
+	}
+	w.direct(0, resume)
+	w.order(0, 10, time.Minute)
+	if w.direct(0, resume) == nil {
+		t.Fatal("the lagging gateway gets no resume")
+	}
+	w.start(1, desk.Memory{})
+	w.run(70 * time.Second)
+	w.wantOff("f1")
+	w.desks[0] = nil
+	w.run(time.Minute)
+	w.wantOff("f2")
+}
+
+func TestOneResumeEndsAStandDownThatWasGivenManyTimes(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	for range 100 {
+		w.direct(0, standDown)
+	}
+	w.wantOutcome(w.direct(0, resume), true, "")
+	w.start(1, desk.Memory{})
+	w.report()
+	w.wantView(1, 0, 0)
 }

@@ -2,6 +2,7 @@ package step
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -11,8 +12,6 @@ import (
 const (
 	// farAhead is how far a date must lie ahead to be taken for that of clocks which were wrong.
 	farAhead = time.Minute
-	// keptResumes bounds those of each dispatcher that may yet find a second.
-	keptResumes = 4
 	// keptSlots bounds the directives that a board knows by their slots.
 	keptSlots = 32
 	// MostMarked bounds each list of feeders that stands, so that a recap fits in a motion.
@@ -122,13 +121,6 @@ func (all entries[K]) rewind(d *Directive) {
 	}
 }
 
-// resume is one dispatcher's, for the stand-downs up to its slot.
-type resume struct {
-	Mark
-	By   string `json:"by"`
-	Host string `json:"host"`
-}
-
 // Board holds what an authority's directives say. The sequence in which it learns of them does not matter. The zero value is empty.
 type Board struct {
 	// Newest is the last directive.
@@ -136,7 +128,9 @@ type Board struct {
 	Down   entries[string] `json:"down,omitempty"`
 	Spared entries[int]    `json:"spared,omitempty"`
 	Opened entries[int]    `json:"opened,omitempty"`
-	// Resumes may yet find a second, and Agreed is as far as two have.
+	// Stops holds the last stand-downs by their slots. Down has the newest of each giver that stands.
+	Stops map[uint64]stop `json:"stops,omitempty"`
+	// Resumes name no stand-down, and may yet find a second. Agreed is as far as two have.
 	Resumes []resume `json:"resumes,omitempty"`
 	Agreed  Mark     `json:"agreed,omitzero"`
 	// Resumed is the date of the last resume, and Recapped that of the last recap. Nothing from before that one need be read.
@@ -151,9 +145,13 @@ type Board struct {
 
 // Add takes a saved directive that Switch has won and a table allows, expired or not, any number of times.
 func (b *Board) Add(d *Directive, now time.Time) {
-	switch ahead := d.Opened.Sub(now); {
-	case slices.Contains(b.Outlived, d.Slot):
+	if slices.Contains(b.Outlived, d.Slot) {
 		return
+	}
+	if len(d.Ends) > 0 { // It can end nothing that is yet to be given, whatever its date.
+		b.changeStops(func() { b.endNamed(d) })
+	}
+	switch ahead := d.Opened.Sub(now); {
 	case ahead > farAhead && d.Do != StandDown && d.Do != Spare && d.Do != Open: // It would end what has yet to be given.
 		return
 	case ahead.Abs() <= farAhead && b.Ahead(d.Opened) > 0 && d.After >= b.Newest.Slot && d.Slot > b.Spent: // Under a slow clock an old one seems to come in its time.
@@ -171,7 +169,7 @@ func (b *Board) Add(d *Directive, now time.Time) {
 		b.Opened.raise(d.Feeders[0], d.mark(), Mark{})
 	case Close, Closed:
 	case StandDown:
-		b.Down.raise(d.Proposer, d.mark(), b.Agreed)
+		b.changeStops(func() { b.noteStop(d.Proposer, d.mark()) })
 	case Spare:
 		for _, at := range d.Feeders {
 			b.Spared.raise(at, d.mark(), Mark{})
@@ -181,7 +179,9 @@ func (b *Board) Add(d *Directive, now time.Time) {
 			b.Spared.raise(at, Mark{}, d.mark())
 		}
 	case Resume:
-		b.resume(d)
+		if len(d.Ends) == 0 {
+			b.changeStops(func() { b.endThrough(d) })
+		}
 	case Recap:
 		b.Adopt(d.Standing, d.Opened)
 		b.Recapped = later(b.Recapped, d.Opened)
@@ -205,7 +205,7 @@ func (b *Board) Adopt(s Standing, now time.Time) {
 		b.Opened.raise(at, Mark{slot, now}, Mark{})
 	}
 	for giver, m := range s.Down {
-		b.Down.raise(giver, m, b.Agreed)
+		b.changeStops(func() { b.noteStop(giver, m) })
 	}
 }
 
@@ -218,31 +218,22 @@ func (b *Board) End(s Standing) {
 		b.Opened.raise(at, Mark{}, b.Opened[at].Set)
 	}
 	for giver, m := range s.Down {
-		b.Down.raise(giver, Mark{}, m)
-		b.Resumed = later(b.Resumed, m.At)
+		b.changeStops(func() { b.Down.raise(giver, Mark{}, m) })
 	}
 }
 
-func (b *Board) resume(d *Directive) {
-	r := resume{Mark{min(d.Through, d.Slot-1), d.Opened}, d.Proposer, d.Opener}
-	b.Resumed = later(b.Resumed, d.Opened)
-	b.Down.raise(r.By, Mark{}, r.Mark)
-	for _, other := range b.Resumes {
-		if other.By != r.By && other.Host != r.Host && other.At.Sub(r.At).Abs() < Lapse {
-			b.Agreed.raise(Mark{min(r.Slot, other.Slot), later(r.At, other.At)})
+// Inherit takes over the marks that another authority's board has on the feeders which a table has since given to this one.
+// It reports whether there was any. Each gets the lowest slot that stands here, so that this authority's next word ends it.
+func (b *Board) Inherit(t *Table, other *Board) (changed bool) {
+	for into, from := range map[*entries[int]]entries[int]{&b.Opened: other.Opened, &b.Spared: other.Spared} {
+		for at, e := range from {
+			if here := (*into)[at]; e.stands() && t.Lists(at) && !here.stands() && e.Set.At.After(here.Ended.At) {
+				into.raise(at, Mark{here.Ended.Slot + 1, e.Set.At}, Mark{})
+				changed = true
+			}
 		}
 	}
-	for giver := range b.Down {
-		b.Down.raise(giver, Mark{}, b.Agreed)
-	}
-	b.Resumes = slices.DeleteFunc(b.Resumes, func(other resume) bool { return other.By == r.By && other.At.Equal(r.At) })
-	b.Resumes = append(b.Resumes, r)
-	slices.SortFunc(b.Resumes, func(x, y resume) int { return y.At.Compare(x.At) })
-	kept := map[string]int{}
-	b.Resumes = slices.DeleteFunc(b.Resumes, func(other resume) bool {
-		kept[other.By]++
-		return kept[other.By] > keptResumes || other.Slot <= b.Agreed.Slot
-	})
+	return changed
 }
 
 // Ahead returns the slot of the newest directive if that is dated far ahead, and otherwise 0.
@@ -255,25 +246,26 @@ func (b *Board) Ahead(now time.Time) uint64 {
 
 // rewind lets a directive that comes in its own time outrank those that were saved while all clocks ran ahead.
 func (b *Board) rewind(d *Directive) {
-	b.Down.rewind(d)
 	b.Spared.rewind(d)
 	b.Opened.rewind(d)
 	far, _ := slices.BinarySearch(b.Latest, d.Slot+1)
 	b.Newest, b.Resumes, b.Latest, b.Outlived = Mark{}, nil, b.Latest[:far], highest(b.Outlived, b.Latest[far:]...)
-	if b.Agreed.At.After(d.Opened) {
-		b.Agreed = Mark{}
-	}
-	for _, date := range []*time.Time{&b.Resumed, &b.Recapped} {
-		if date.After(d.Opened) {
-			*date = time.Time{}
+	b.changeStops(func() {
+		if b.rewindStops(d); b.Agreed.At.After(d.Opened) {
+			b.Agreed = Mark{}
 		}
-	}
+		for _, date := range []*time.Time{&b.Resumed, &b.Recapped} {
+			if date.After(d.Opened) {
+				*date = time.Time{}
+			}
+		}
+	})
 }
 
 // Clone returns a copy that shares nothing which changes.
 func (b *Board) Clone() *Board {
 	c := *b
-	c.Down, c.Spared, c.Opened, c.Resumes = maps.Clone(b.Down), maps.Clone(b.Spared), maps.Clone(b.Opened), slices.Clone(b.Resumes)
+	c.Down, c.Spared, c.Opened, c.Stops = maps.Clone(b.Down), maps.Clone(b.Spared), maps.Clone(b.Opened), maps.Clone(b.Stops)
 	return &c
 }
 
@@ -288,7 +280,7 @@ func (b *Board) Standing() (s Standing) {
 	s.Down, s.Spared, s.Opened = map[string]Mark{}, markedIn(b.Spared), markedIn(b.Opened)
 	for giver, e := range b.Down {
 		if e.stands() {
-			s.Down[giver] = e.Set
+			s.Down[giver] = Mark{e.Set.Slot, cmp.Or(b.Stops[e.Set.Slot].At, e.Set.At)}
 		}
 	}
 	return s
@@ -329,8 +321,8 @@ func (b *Board) Dates(now time.Time) (stopped, resumed time.Time) {
 			stopped = later(stopped, e.Set.At)
 		}
 	}
-	if b.Resumed.Sub(now) <= farAhead {
-		resumed = b.Resumed
+	if resumed = b.Resumed; resumed.Sub(now) > farAhead {
+		resumed = b.lastResume(now.Add(farAhead))
 	}
 	return stopped, resumed
 }

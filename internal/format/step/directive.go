@@ -49,6 +49,9 @@ type Directive struct {
 	Feeders []int `json:"feeders,omitempty"`
 	// Through is the slot of the newest stand-down that a resume is for.
 	Through uint64 `json:"through,omitempty"`
+	// Ends holds the slots of the stand-downs that a resume is for, or that a stand-down replaces. The motion's id carries them,
+	// so an earlier release goes by Through.
+	Ends []uint64 `json:"-"`
 	// Words end the count and the hold of breakers that were opened by name.
 	Words []*Word `json:"words,omitempty"`
 	// Standing is what a recap repeats.
@@ -77,6 +80,8 @@ func ReadDirective(round Round, body []byte, options []string, ordered bool) (*D
 		return nil, errors.New("a directive names each feeder once, in rising order")
 	case d.Standing.newest() >= d.Slot, slices.ContainsFunc(d.Words, func(w *Word) bool { return !w.SaysClosed() || w.Slot >= d.Slot }):
 		return nil, errors.New("a directive repeats only what came before it, and carries only words on one breaker")
+	case d.Do == Resume, d.Do == StandDown:
+		d.Ends = endsIn(round.ID)
 	}
 	return d, nil
 }

@@ -11,7 +11,9 @@ const (
 	// RollCall is the body of a motion that only asks the gateways for their reports. It can never be read as a step.
 	RollCall = prefix + `{"roll_call":true}`
 
-	withdrawsNote, drillNote, askNote = "withdraws", "drill", "ask:"
+	withdrawsNote, drillNote, askNote, endsNote = "withdraws", "drill", "ask:", "ends:"
+	// mostEnds fit in a dated id, in base 36.
+	mostEnds = 8
 )
 
 // Notes are the parts of a step that its motion's id carries. They only narrow what the body says.
@@ -50,4 +52,26 @@ func NotesIn(id string) (n Notes) {
 		}
 	}
 	return n
+}
+
+// MotionID returns the id of a directive's motion. It names as many stand-downs as fit.
+func (d *Directive) MotionID(unique string) string {
+	id, mark := DirectiveIDPrefix+unique, "/"+endsNote
+	for _, slot := range d.Ends[:min(len(d.Ends), mostEnds)] {
+		id, mark = id+mark+strconv.FormatUint(slot, 36), ","
+	}
+	return id
+}
+
+func endsIn(id string) (slots []uint64) {
+	for part := range strings.SplitSeq(id, "/") {
+		if list, found := strings.CutPrefix(part, endsNote); found {
+			for digits := range strings.SplitSeq(list, ",") {
+				if slot, err := strconv.ParseUint(digits, 36, 64); err == nil && slot > 0 && len(slots) < mostEnds {
+					slots = append(slots, slot)
+				}
+			}
+		}
+	}
+	return slots
 }
