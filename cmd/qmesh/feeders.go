@@ -81,6 +81,9 @@ func totalsOf(v *qmeshv1.SheddingView) string {
 	} else if v.GetUnseenMw() > 0 {
 		format += fmt.Sprintf(", of which %v MW are NOT KNOWN and only last seen so", v.GetUnseenMw())
 	}
+	if v.GetOpenedMw() > 0 {
+		format += fmt.Sprintf(", and %v MW more are open by name", v.GetOpenedMw())
+	}
 	return fmt.Sprintf(format, v.GetOrderedMw(), v.GetOffMw())
 }
 
@@ -120,6 +123,7 @@ func newAcknowledgeCommand() *cobra.Command {
 		Use:   "acknowledge AUTHORITY FEEDER... --as DISPATCHER",
 		Short: "Take feeders that have failed to open off this host's lists",
 		Long: `Take feeders that have failed to open under an earlier order off this host's lists. Each dispatcher's host has its own.
+So too one that has left the table while it was off, once you have closed it.
 It switches nothing, and orders go on trying those feeders in their turn.`,
 		Args: cobra.MinimumNArgs(2),
 	}

@@ -134,7 +134,7 @@ func (r *Room) Acknowledge(dispatcher string, request *qmeshv1.AcknowledgeReques
 	if err != nil {
 		return nil, err
 	}
-	if p.at(func(d *desk.Desk, _ time.Time) { err = d.Acknowledge(request.GetFeeders()) }); err != nil {
+	if p.at(func(d *desk.Desk, now time.Time) { err = d.Acknowledge(request.GetFeeders(), now) }); err != nil {
 		return nil, connect.NewError(connect.CodeNotFound, err)
 	}
 	p.Log.Info("failure to open acknowledged", "by", dispatcher, "feeders", request.GetFeeders())

@@ -132,14 +132,12 @@ func (g *Gateway) enterDirective(o *verify.Outcome) bool {
 	return true
 }
 
-// inheritMarks lets the marks follow a feeder that a table has moved to another authority. It needs the gateway's lock.
+// inheritMarks lets the marks follow a feeder that a table has renamed, or moved to another authority. It needs the gateway's lock.
 func (g *Gateway) inheritMarks() {
 	for _, f := range g.feeders {
 		others := slices.Clone(f.former)
 		for _, other := range g.feeders {
-			if other != f {
-				others = append(others, &other.Board)
-			}
+			others = append(others, &other.Board)
 		}
 		for _, other := range others {
 			if f.table != nil && f.Inherit(f.table, other) {

@@ -82,9 +82,16 @@ func (g *Gateway) closedWords(f *feeders) (words []*step.Word) {
 		opened, v := f.OpenedBy(o.feeder.at), g.view(o)
 		// A recap may have told of a directive whose own tally is yet to come.
 		known := slices.ContainsFunc(o.Tasks, func(t *switchgear.Task) bool { return t.Directive && t.Slot >= opened.Slot })
-		if (known || v.Own.Sub(opened.At) > step.Lapse) && o.ClosedForGood(v) {
+		if (known || v.Own.Sub(opened.At) > step.Lapse) && o.ClosedForGood(v) && o.trulyClosed() {
 			words = append(words, step.ClosedWord(o.feeder.at, opened.Slot))
 		}
 	}
 	return words
+}
+
+// trulyClosed goes by the contact alone. A gateway that only watches may have pretended to close a breaker that is open.
+func (o *output) trulyClosed() bool {
+	s, _ := o.position.undisputed()
+	level, known := o.levelOf(s.Value)
+	return s.Err == nil && known && level == switchgear.Closed
 }

@@ -154,8 +154,16 @@ func TestSwitchingByNameIsNotDoneWhileACommandOfAnotherProcessMayYetShow(t *test
 					if time.Sleep(7 * second); done() {
 						t.Fatal("it is done, and the breaker may be about to move")
 					}
-					if time.Sleep(4 * second); !done() {
-						t.Error("it is not done, though nothing has moved")
+					if time.Sleep(20 * second); done() {
+						t.Fatal("it is done, though the earlier command has never shown")
+					}
+					b.with(func() { b.stuck = false })
+					for _, fresh := range []step.Verb{earlier, verb} {
+						b.byName(fresh)
+						time.Sleep(15 * second)
+					}
+					if !done() {
+						t.Error("a fresh command has shown, and the doubt goes on")
 					}
 				})
 			})
@@ -189,8 +197,15 @@ func TestSwitchingByNameIsNotDoneWhileAnOppositeCommandMayYetShow(t *testing.T) 
 					if shows {
 						b.set("position", flag(c.verb == step.Close))
 					}
-					if time.Sleep(4 * second); done() == shows {
-						t.Errorf("done is %v", shows)
+					if time.Sleep(20 * second); done() {
+						t.Fatal("it is done, though the earlier command has never shown, or has undone it")
+					}
+					b.with(func() { b.stuck = false })
+					b.byName(map[step.Verb]step.Verb{step.Open: step.Close, step.Close: step.Open}[c.verb])
+					time.Sleep(15 * second)
+					b.byName(c.verb)
+					if time.Sleep(15 * second); !done() {
+						t.Error("a fresh command has shown, and the doubt goes on")
 					}
 				})
 			})

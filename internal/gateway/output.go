@@ -154,9 +154,9 @@ func (g *Gateway) view(o *output) switchgear.View {
 	return v
 }
 
-// unclosable says why a dispatcher's order could not close a breaker, whatever the grid does, or returns "". It needs the gateway's lock.
-func (g *Gateway) unclosable(o *output) string {
-	if why := o.Unclosable(g.view(o)); why != "" {
+// unclosable says why an order that began at some date could not close a breaker, whatever the grid does, or returns "". It needs the gateway's lock.
+func (g *Gateway) unclosable(o *output, began time.Time) string {
+	if why := o.Unclosable(began, g.view(o)); why != "" {
 		return why
 	}
 	if err := o.fault(); err != nil {

@@ -304,10 +304,20 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 		s, _ := o.lockout.undisputed()
 		b.LockedOut = s.Err != nil || s.Value != 0
 	}
+	if m := o.Mover; m != nil && o.Sense == switchgear.Contact {
+		b.Mover = &report.Mover{By: report.Hand(m.By), To: positionAt(m.Level), At: m.At}
+	}
+	if b.Unshown = o.Unshown(o.reading(), time.Now()); o.feeder.of != nil && !o.standby {
+		b.CannotClose = g.unclosable(o, g.clock.Latest())
+	}
+	if standing := g.standingStep(o.feeder.of); standing != nil && standing.names(o) && position == report.Open && b.CannotClose == "" && !o.standby {
+		b.NeedsNewOrder = g.unclosable(o, standing.Began)
+	}
 	if t, c := o.before.task, o.before.course; t != nil {
 		part := partOf(t)
 		part.Before, part.MWBefore, part.Took, part.Undone = c.Before, c.MW, c.Took, c.Undone
 		part.Waits = t.Kind == switchgear.Shed && !o.standby && o.InLine(t, g.clocks())
+		part.PutsBack, part.CameBack = t.EndsEvent && t.Kind == switchgear.Shed, o.CameBack(t, o.Steady(o.reading(), time.Now()))
 		b.Order = &part
 	}
 	for _, t := range o.Tasks {

@@ -19,15 +19,20 @@ const signWithin = time.Second
 // signer has a word's claim signed.
 type signer func(context.Context, keys.Hash) ([]byte, error)
 
+// standingStep returns an authority's, or nil. It needs the gateway's lock.
+func (g *Gateway) standingStep(f *feeders) *order {
+	for _, given := range slices.Backward(g.state.Orders) {
+		if given.Step && g.feeders[given.Authority] == f && !given.Void && !given.Crossed {
+			return given
+		}
+	}
+	return nil
+}
+
 // wordIn returns the gateway's unsigned word on its feeders of an authority, or nil. It needs the gateway's lock.
 // It leaves out those that the standing step names, since an earlier step's trip of them may be yet to come.
 func (g *Gateway) wordIn(authority string) *step.Word {
-	var standing *order
-	for _, given := range g.state.Orders {
-		if given.Step && given.Authority == authority && !given.Void && !given.Crossed {
-			standing = given
-		}
-	}
+	standing := g.standingStep(g.feeders[authority])
 	if standing == nil {
 		return nil
 	}

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{name: string, group: string, state: string, mw: number, measured: boolean, offSince?: string, tooLong: boolean, watchOnly: boolean, why: string}} FeederView
- * @typedef {{authority: string, orderedMw: number, offMw: number, unseenMw: number, rotateS: number, slot: string, dispatcher: string, lapsed: boolean, stalled: boolean, halted: boolean, standDowns: {dispatcher: string, given: string}[], unsure: boolean, watchOnly: boolean, feeders: FeederView[]}} SheddingView
+ * @typedef {{authority: string, orderedMw: number, offMw: number, unseenMw: number, openedMw?: number, rotateS: number, slot: string, dispatcher: string, lapsed: boolean, stalled: boolean, halted: boolean, standDowns: {dispatcher: string, given: string}[], unsure: boolean, watchOnly: boolean, feeders: FeederView[]}} SheddingView
  */
 
 /** @param {FeederView} feeder */
@@ -42,13 +42,14 @@ function exactDuration(s) {
 const unseenOrders = (authority) => make("p", "hint", `This host does not see orders to shed load in ${authority}, or their failures. Ask a dispatcher's host.`);
 
 /** What one authority has ordered, and what is off. @param {SheddingView} view @param {Openers} open */
-function sheddingPanel({ authority, orderedMw, offMw, unseenMw, rotateS, slot, dispatcher, lapsed, stalled, halted, standDowns = [], unsure, watchOnly, feeders }, open) {
+function sheddingPanel({ authority, orderedMw, offMw, unseenMw, openedMw, rotateS, slot, dispatcher, lapsed, stalled, halted, standDowns = [], unsure, watchOnly, feeders }, open) {
   const off = watchOnly ? `watch only, ${offMw} MW would be off` : `off ${offMw} MW`;
   const unseen = unseenMw && !unsure ? `, of which ${unseenMw} MW are NOT KNOWN and only last seen so` : "";
+  const opened = openedMw ? `, and ${openedMw} MW more are open by name` : "";
   const halt = (halted && "A stand-down has ended the order. ") || (lapsed && "The order has lapsed. ") || (stalled && "No host is carrying the order on. ") || "";
   const order = [rotateS && !halt ? `Rotating every ${exactDuration(rotateS)}. ` : "", "The ", link("newest step", () => open.round(authority, slot)), ` is from ${dispatcher}.`];
   return [
-    make("h2", "", `${authority}: ${unsure ? "NOT KNOWN, and last seen as " : ""}ordered ${orderedMw} MW, ${off}${unseen} `, badge("BASIS_CLAIMED")),
+    make("h2", "", `${authority}: ${unsure ? "NOT KNOWN, and last seen as " : ""}ordered ${orderedMw} MW, ${off}${unseen}${opened} `, badge("BASIS_CLAIMED")),
     ...standDowns.map((down) => make("p", "bad", `STANDS DOWN, as ordered by ${down.dispatcher} at ${timeOfDay(Date.parse(down.given))}. Nothing is closed, rotated or made up for.`)),
     make("p", halt ? "bad" : "hint", halt, ...(slot === "0" ? [] : order)),
     make("div", "feeders", ...feederLists(feeders)),

@@ -12,7 +12,7 @@ import (
 )
 
 func (p *planner) clockIsSlow() bool {
-	return p.ahead(p.now) || p.now.Sub(p.passedOver).Abs() < TakeOverAfter
+	return p.ahead(p.now) || p.now.Sub(p.passedOver).Abs() < TakeOverAfter || p.hiddenStep() > 0
 }
 
 // blind reports whether nothing says what is off: the host has yet to hear of a feeder that may be, or all gateways have fallen silent in an order.
@@ -151,8 +151,24 @@ func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 		if counted = where(counted, func(f *feeder) bool { return !f.opened }); len(counted) > 0 {
 			lines = append(lines, "counted against the limit, until their gateways say that no step has them off: "+names(counted))
 		}
+		if gone := p.silentClosers(counted); len(gone) > 0 {
+			lines = append(lines, "no standby can say that for these gateways, which do not report. Mend them, or name another first in the table: "+list(gone))
+		}
+		if closed := where(p.feeders, func(f *feeder) bool { return f.overruled && f.Ordered }); len(closed) > 0 {
+			lines = append(lines, "closed by a person since the order began, so only a new order takes them: "+names(closed))
+		}
 	}
 	return lines
+}
+
+// silentClosers names those of some feeders.
+func (p *planner) silentClosers(feeders []*feeder) (gateways []string) {
+	for _, f := range feeders {
+		if closer := p.Table.Gateways(f.at)[0]; p.silent(p.reports[closer], p.now) && !slices.Contains(gateways, closer) {
+			gateways = append(gateways, closer)
+		}
+	}
+	return gateways
 }
 
 func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
@@ -176,7 +192,8 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 		return f.expected() || f.unheard && f.state == opening && p.started.Sub(f.turn.Tripped) >= confirmWithin
 	})
 	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
-	name("open again soon after its close, so protection may have tripped it", func(f *feeder) bool { return f.turn.Retripped && f.state == out })
+	name("open again soon after its close, so protection may have tripped it", func(f *feeder) bool { return f.turn.Retripped && f.state == out || f.cameBack })
+	name("open, perhaps by an order's trip, so it is not counted and no order closes it", func(f *feeder) bool { return f.state == out && f.why == openedUnseen })
 	name("off for too long", func(f *feeder) bool { return p.tooLong(f) && f.turn.isOff() })
 	name("may be off for too long", func(f *feeder) bool { return p.tooLong(f) && !f.turn.isOff() })
 	name("opened by name, and reads closed", func(f *feeder) bool { return f.opened && f.state == on && f.unmoved })
@@ -184,6 +201,9 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	name("off, though the table no longer lets orders shed it", func(f *feeder) bool { return f.turn.isOff() && !f.Ordered })
 	for _, gateway := range v.GetDiffering() {
 		lines = append(lines, fmt.Sprintf("the file of gateway %s differs from the table: %s", gateway, p.reports[gateway].differs))
+	}
+	for _, at := range p.unlistedByName() {
+		lines = append(lines, p.Table.Feeder(at).Name+" has left the table while it was open by name. Close it from SCADA, and then run `qmesh acknowledge` on it")
 	}
 	for _, at := range p.unlisted() {
 		lines = append(lines, p.Table.Feeder(at).Name+" has left the table while it was off, so no step will close it")

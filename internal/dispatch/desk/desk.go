@@ -44,6 +44,8 @@ type Memory struct {
 	Turns map[int]*Turn `json:"turns"`
 	// Board holds the directives. It is nil in an earlier release's memory, and in a lost one.
 	Board *step.Board `json:"board,omitempty"`
+	// Acknowledged holds the feeders that have left the table, and need nobody any more.
+	Acknowledged map[int]bool `json:"acknowledged,omitempty"`
 	// Gateways names the agents that have reported as such, whether or not the table has them.
 	Gateways map[string]bool `json:"gateways,omitempty"`
 }
@@ -71,6 +73,7 @@ type Desk struct {
 	// recent holds the newest steps that the table allows, by rising slot.
 	recent  []*step.Motion
 	reports map[string]*heard
+	shares  map[int]*shares
 	// carried holds the slot of the last step with a word on each feeder.
 	carried map[int]uint64
 	// newest is the slot of the last step that the table allows.
@@ -106,6 +109,9 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 	if memory.Board = cmp.Or(memory.Board, new(step.Board)); upgraded { // An earlier release knew no directives, so the history holds none.
 		memory.Board.Recapped = now
 	}
+	if memory.Acknowledged == nil {
+		memory.Acknowledged = map[int]bool{}
+	}
 	if memory.Watches == nil {
 		memory.Watches = map[string]bool{}
 	}
@@ -115,7 +121,7 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 	memory.Standing.Notes = step.NotesIn(memory.Standing.ID)
 	return &Desk{
 		Memory: memory, Table: table, Dispatchers: dispatchers, ledger: step.Ledger{Board: memory.Board}, PastRead: upgraded,
-		reports: map[string]*heard{}, told: map[string]told{}, carried: map[int]uint64{}, started: now,
+		reports: map[string]*heard{}, told: map[string]told{}, shares: map[int]*shares{}, carried: map[int]uint64{}, started: now,
 	}
 }
 
@@ -137,7 +143,7 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 	for _, m := range slices.SortedFunc(slices.Values(steps), func(a, b *step.Motion) int { return cmp.Compare(a.Slot, b.Slot) }) {
 		if m.Opened.Sub(now) > farAhead {
 			d.passedOver = now
-			d.early.keep(m.Slot, func(now time.Time) { d.Saved(now, m) })
+			d.early.keep(m.Slot, m.Opened, func(now time.Time) { d.Saved(now, m) })
 			continue
 		}
 		if d.ahead(now) && m.After >= d.Standing.Slot && d.Table.Check(m, &d.ledger) == nil { // It knew the standing step, so it is the later.
@@ -152,6 +158,11 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 			// A table is dated when it is drafted, and comes into force later. The step's order has replaced the last all the same,
 			// and what no gateway reports on may have opened.
 			d.take(withTrips(*m, slices.DeleteFunc(slices.Clone(m.Open), func(at int) bool { return !d.unseen(at, now) })), then, now)
+		}
+	}
+	for _, m := range steps {
+		if d.step(m.Slot) != nil {
+			d.rebook(d.step(m.Slot))
 		}
 	}
 	d.observe(d.Table.Feeders, now)
@@ -219,7 +230,11 @@ func (d *Desk) ahead(now time.Time) bool { return d.Standing.Opened.Sub(now) > f
 
 // heedClock lets an order lapse that has been dated ahead for that long, or it would come back with its date.
 func (d *Desk) heedClock(now time.Time) {
-	switch d.early.heed(now); {
+	d.early.heed(now)
+	if slot := d.hiddenStep(); slot > 0 && !d.live(now) && now.Sub(d.early.retries[slot].opened) >= step.Lapse {
+		d.early.retry(slot, now)
+	}
+	switch {
 	case !d.ahead(now):
 		d.aheadSince = time.Time{}
 	case d.aheadSince.IsZero() || now.Before(d.aheadSince):
@@ -229,10 +244,26 @@ func (d *Desk) heedClock(now time.Time) {
 	}
 }
 
+// hiddenStep returns the slot of the newest step by most gateways' word, if this host has passed it over as dated ahead.
+// A clock that is slewed never jumps. It is safe to take that step once its order has lapsed, whichever clocks were wrong.
+func (d *Desk) hiddenStep() uint64 {
+	if len(d.early.retries) == 0 {
+		return 0
+	}
+	tellers, gateways := map[uint64]int{}, len(d.Table.AllGateways())
+	for _, h := range d.reports {
+		if tellers[h.step]++; 2*tellers[h.step] > gateways && h.step > d.newest && d.early.retries[h.step].do != nil {
+			return h.step
+		}
+	}
+	return 0
+}
+
 // forgetFuture drops what was saved while all clocks ran ahead, and would outrank every true step. Its order lapses.
 func (d *Desk) forgetFuture(now time.Time) {
 	d.ledger, d.polls, d.Standing.Round, d.Standing.Since, d.newest = step.Ledger{Board: d.Board}, nil, step.Round{}, 0, 0
 	clear(d.carried)
+	clear(d.shares)
 	d.recent, d.resumed, d.Covered = nil, poll{}, step.Motion{}
 	for at, t := range d.Turns {
 		if t.Slot, t.Changed, t.Tripped, t.Released, t.Expires = 0, 0, now, (time.Time{}), (time.Time{}); !t.Held {

@@ -119,6 +119,9 @@ func TestAnotherAuthoritysResumeMakesNoSoundFeederReadAsFailed(t *testing.T) {
 			resumed := w.now
 			w.breakers[2].stuck = true // Its gateway refuses the trip.
 			w.gateways[1].lie = func(r *report.Report) {
+				if o := r.Breakers[0].Order; o != nil && o.Stage == report.Sent {
+					o.Stage = report.Barred
+				}
 				if !want.late || w.breakers[2].Order != nil {
 					r.Boards["south"] = report.Board{Resumed: resumed}
 				}

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -11,26 +12,38 @@ const mostEarly = 1024
 
 // early holds what was passed over as dated ahead, by slot. The host's own clock may have been slow, and nobody gives a tally twice.
 type early struct {
-	retries map[uint64]func(now time.Time)
+	retries map[uint64]retry
 	looked  time.Time
 }
 
-func (e *early) keep(slot uint64, retry func(now time.Time)) {
+type retry struct {
+	opened time.Time
+	do     func(now time.Time)
+}
+
+func (e *early) keep(slot uint64, opened time.Time, do func(now time.Time)) {
 	if e.retries == nil {
-		e.retries = map[uint64]func(time.Time){}
+		e.retries = map[uint64]retry{}
 	}
-	if e.retries[slot] = retry; len(e.retries) > mostEarly {
+	if e.retries[slot] = (retry{opened, do}); len(e.retries) > mostEarly {
 		delete(e.retries, slices.Min(slices.Collect(maps.Keys(e.retries))))
 	}
 }
 
 // heed tries them again once the clock is set forward. The mere passing of time must bring back none that was saved while all clocks ran ahead.
 func (e *early) heed(now time.Time) {
-	retries, wasSet := e.retries, now.Sub(e.looked) > farAhead
+	wasSet := now.Sub(e.looked) > farAhead
 	if e.looked = now.Round(0); wasSet { // Elapsed time does not show that a clock was set.
-		e.retries = nil
-		for _, slot := range slices.Sorted(maps.Keys(retries)) {
-			retries[slot](now)
+		e.retry(math.MaxUint64, now)
+	}
+}
+
+// retry tries those up to a slot again.
+func (e *early) retry(through uint64, now time.Time) {
+	for _, slot := range slices.Sorted(maps.Keys(e.retries)) {
+		if r := e.retries[slot]; slot <= through {
+			delete(e.retries, slot)
+			r.do(now)
 		}
 	}
 }

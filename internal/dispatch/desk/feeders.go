@@ -62,6 +62,8 @@ type feeder struct {
 	restored, reopened time.Time
 	// opened is set while it counts as opened by name, and unmoved if its gateway calls that missed.
 	opened, unmoved bool
+	// overruled is set if a person has closed it since the order began, and cameBack if it has opened again on the last close.
+	overruled, cameBack bool
 	// inStep is set if the standing step names it.
 	inStep bool
 }
@@ -91,6 +93,7 @@ func (f *feeder) expected() bool { return f.missed() && f.unheard }
 
 // survey returns the table's feeders as they stand, for an order that began at some time.
 func (d *Desk) survey(began, now time.Time) []*feeder {
+	d.Board.Inherit(d.Table, d.Board)
 	d.observe(d.Table.Feeders, now)
 	all, drill := make([]*feeder, len(d.Table.Feeders)), d.drill()
 	for i, at := range d.Table.Feeders {
@@ -108,9 +111,13 @@ func (d *Desk) look(at int, drill bool, began, now time.Time) *feeder {
 	if seen {
 		f.load, f.permit, f.seen, f.closer = d.load(at, s.MW), s.Permit, true, s.closer
 		f.unmoved, f.bar = s.Alarm == "missed" || s.Alarm == "held_back", d.barOf(f, s, began, now)
+		f.overruled, f.cameBack = s.closer && s.ClosedByAPerson(began), s.Order != nil && s.Order.CameBack
 		f.watchOnly = s.watchOnly && (t.WatchOnly || !t.isOff())
 		f.judge(s, d.stepOrder(s), drill)
 		f.judgeRelease(s, d.stepOrder(s))
+		if b, _ := d.boardOf(d.Table.Gateways(at)[0], now); f.fit && b.Spared[at] > d.Board.Spared[at].Ended.Slot && !f.spared {
+			f.fit, f.why = false, sparedThere
+		}
 	} else {
 		f.state, f.why, f.unheard = silent, d.whySilent(at, now), d.unheard(at, now)
 		f.bar = f.why
@@ -127,7 +134,7 @@ func (d *Desk) look(at int, drill bool, began, now time.Time) *feeder {
 		seen && f.mayClose && !s.knows(t.Changed, t),
 		seen && t.undecided() && !t.wanted() && now.Sub(t.learned) < TakeOverAfter: // The answer to the next renewal tells.
 		f.state, f.why = closing, ""
-	case f.opened && f.state == silent && d.lastRead(at) == report.Open:
+	case f.opened && f.state == silent && d.lastSeenOpen(at):
 		f.why += ", and it was last seen off"
 	case (t.Held || f.opened) && f.state == silent:
 		f.why += ", and it may be off"
@@ -163,8 +170,8 @@ func (d *Desk) barOf(f *feeder, s sight, began, now time.Time) string {
 		return "its lockout is set, or cannot be read"
 	case !f.turn.isOff():
 		return ""
-	case f.turn.lockedOut.After(began):
-		return "its lockout has been set, so it takes a new order"
+	case s.NeedsNewOrder != "" && !began.After(d.Standing.Began()):
+		return s.NeedsNewOrder + ", so give the order again"
 	case !s.Permit:
 		return "its gateway has no permit to close it"
 	}
@@ -192,12 +199,16 @@ func (f *feeder) judge(s sight, o *report.Order, drill bool) {
 	case t.isOff():
 		f.state, f.why = failedToClose, cmp.Or(s.Why, s.CannotClose, "it still reads open")
 	case s.Position == report.Open:
-		f.state, f.shedAside = out, s.OtherShed
+		// A reserve's restore leaves it at rest.
+		mayBeShed := !s.OpenedBy(report.ByOther) && (s.Order == nil || !s.Order.PutsBack)
+		f.state, f.shedAside = out, s.OtherShed && mayBeShed
 		if o.Wants == report.Closed && o.Before == report.Open && o.Undone {
 			f.restored, f.reopened = o.Took, s.Moved
 		}
-		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, step.IDPrefix); byQuestion && (s.Order.Wants == report.Open || s.Alarm != "") {
+		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, step.IDPrefix); byQuestion && mayBeShed && !s.Order.CameBack && (s.Order.Wants == report.Open || s.Alarm != "") {
 			f.shedAside, f.why = true, s.Why
+		} else if t.Failed == openedUnseen && s.OpenedBy("") {
+			f.why = openedUnseen
 		}
 	case t.Held && t.Failed == "" && t.On.IsZero():
 		f.state, f.why = silent, "no report says whether its trip has taken"
@@ -237,6 +248,9 @@ func (d *Desk) whySilent(at int, now time.Time) string {
 	gateway := d.Table.Gateways(at)[0]
 	if d.silent(d.reports[gateway], now) {
 		return fmt.Sprintf("gateway %s does not report", gateway)
+	}
+	if d.reports[gateway].differs != "" {
+		return fmt.Sprintf("gateway %s cannot read its position, and its file differs from the table", gateway)
 	}
 	return fmt.Sprintf("gateway %s cannot read its position", gateway)
 }

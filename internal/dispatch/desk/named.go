@@ -3,7 +3,9 @@ package desk
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
@@ -78,24 +80,69 @@ func (d *Desk) switched(given *step.Directive, r *qmeshv1.DirectResponse, now ti
 	opposed := b.Order != nil && mayUndo(*b.Order) || slices.ContainsFunc(b.ByHand, func(o report.Order) bool {
 		return o.Authority == part.Authority && o.Slot > part.Slot && mayUndo(o)
 	})
-	switch r.Confirmed, r.Done = 1, part.Stage == report.Done && b.Position == wants && !opposed && !h.watchOnly && !d.silent(h, now); {
+	// An earlier release gives the position of a breaker that is miswired, and no mover.
+	miswired := h.differs != "" && (b.Mover == nil || b.Position == report.Unknown)
+	switch r.Confirmed, r.Done = 1, part.Stage == report.Done && b.Position == wants && !opposed && !miswired && !h.watchOnly && !d.silent(h, now); {
 	case h.watchOnly:
 		r.Notes = []string{"its gateway only watches, so nothing is switched"}
+	case miswired:
+		r.Notes = []string{"NOT KNOWN where the breaker stands, since its gateway's file differs from the table: " + h.differs}
+	case !r.GetDone() && b.Unshown && b.Position == wants:
+		r.Notes = []string{fmt.Sprintf("NOT KNOWN whether the breaker stays %s: an earlier command the other way has left, and has never shown", wants)}
 	case opposed:
 		r.Notes = []string{anotherOrder(b)}
 	case !r.GetDone():
 		r.Notes = []string{fmt.Sprintf("the breaker reads %s: %s", clip(string(b.Position)), cmp.Or(b.Why, "its command is "+clip(string(part.Stage))))}
 	}
-	return r.GetDone() || h.watchOnly || part.Stage == report.Barred && b.Why != "" && !b.Standby
+	if !r.GetDone() && given.Do == step.Open && d.Board.OpenedBy(at).Slot > 0 {
+		r.Notes = append(r.Notes, "if it is open, it stays so until `qmesh close`")
+	} else if given.Do == step.Open && b.LockedOut {
+		r.Notes = append(r.Notes, "it cannot close again under its lockout")
+	}
+	return r.GetDone() || h.watchOnly || part.CameBack && b.Why != "" || part.Stage == report.Barred && b.Why != "" && !b.Standby
 }
 
 func anotherOrder(b *report.Breaker) string {
 	return "another order has come for the breaker, which reads " + clip(string(b.Position))
 }
 
-// showOpened has the breakers that stand open by name read so.
+// showOpened has the breakers that stand open by name read so, with the load that they had.
 func (p *planner) showOpened() {
-	for _, f := range where(p.feeders, func(f *feeder) bool { return f.opened && (f.state == out || f.state == failedToClose) }) {
-		f.state, f.why, f.shedAside = opened, "", false
+	for _, f := range where(p.feeders, func(f *feeder) bool { return f.opened && p.Table.Lists(f.at) }) {
+		if f.state == off {
+			f.why = f.bar
+		} else if f.state == out || f.state == failedToClose {
+			f.state, f.why, f.shedAside = opened, "", false
+		}
+		if f.turn.isOff() || !p.openByName(f) {
+			continue
+		}
+		var before *float64
+		if h := p.reports[p.Table.Gateways(f.at)[0]]; h != nil && h.breakers[f.at] != nil {
+			if o := h.breakers[f.at].Order; o != nil && o.Wants == report.Open && strings.HasPrefix(o.ID, step.DirectiveIDPrefix) {
+				before = o.MWBefore
+			}
+		}
+		f.load = p.Desk.load(f.at, before)
 	}
+}
+
+// openByName reports whether a feeder was last seen open, and only a dispatcher's hold keeps it so.
+func (p *planner) openByName(f *feeder) bool {
+	return f.opened && !f.sheds && (f.state == opened || f.state == silent && p.lastSeenOpen(f.at))
+}
+
+// showUnmoved has the breakers that a trip by name has left closed read as failed.
+func (p *planner) showUnmoved() {
+	for _, f := range where(p.feeders, func(f *feeder) bool { return f.opened && f.state == on && f.unmoved }) {
+		f.state, f.why = failedToOpen, cmp.Or(f.turn.Stuck, "it still reads closed")
+	}
+}
+
+// unlistedByName returns the feeders whose rows were deleted while they were open by name.
+func (d *Desk) unlistedByName() []int {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.Board.Standing().Opened)), func(at int) bool {
+		f := d.Table.Feeder(at)
+		return f == nil || !f.Retired || d.Table.Successor(at) != at || d.Acknowledged[at]
+	})
 }

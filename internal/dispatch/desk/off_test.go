@@ -87,12 +87,13 @@ func TestRotationOpensNoReliefForAFeederThatCannotClose(t *testing.T) {
 func TestRotationOpensNoReliefForAFeederWhoseLockoutHasBeenSetInItsTurn(t *testing.T) {
 	w := newWorld(t, 100, tens(6)...)
 	w.order(0, 10, time.Minute)
-	for _, set := range []bool{true, false} {
-		w.run(time.Second)
-		w.breakers[0].LockedOut = set
-		w.report()
-	}
+	w.breakers[0].NeedsNewOrder = "its lockout may have been set"
+	w.report()
 	w.run(3*time.Minute, w.within(10, 10))
+	if _, plan, _ := w.desks[0].Plan("d0", &qmeshv1.OrderRequest{Mw: new(0.0)}, w.now); len(plan.GetRestore()) != 1 {
+		t.Errorf("the plan of a restore is %v", plan)
+	}
+	w.breakers[0].NeedsNewOrder = ""
 	w.order(0, 10, time.Minute)
 	w.run(10 * time.Second)
 	w.wantOff("f1")

@@ -111,7 +111,7 @@ func (p *planner) line(eligible func(*feeder) bool) []*feeder {
 	whole := max(p.order.Rotation(), p.rights.Rotation)
 	share := func(f *feeder) time.Duration { return f.turn.spent(p.now, whole).Round(p.rights.Rotation) }
 	line := where(p.feeders, func(f *feeder) bool {
-		return f.Ordered && !f.spared && !f.opened && !f.turn.Held && eligible(f) && p.rights.MaySwitch(f.Group) && p.Table.MayOpen(&p.order, f.at) == nil
+		return f.Ordered && !f.spared && !f.opened && !f.overruled && !f.turn.Held && eligible(f) && p.rights.MaySwitch(f.Group) && p.Table.MayOpen(&p.order, f.at) == nil
 	})
 	slices.SortStableFunc(line, func(a, b *feeder) int {
 		return cmp.Or(barredLast(a, b), cmp.Compare(share(a), share(b)), recent(a).Compare(recent(b)),

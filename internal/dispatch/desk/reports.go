@@ -93,10 +93,10 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		h.refused = clip(r.Refused)
 	}
 	for _, at := range own {
-		name, renamed := d.Table.Feeder(at).Name, d.Table.Successor(at)
-		if i := slices.IndexFunc(r.Breakers, func(b report.Breaker) bool { return b.Name == name || renamed != nil && b.Name == renamed.Name }); i >= 0 {
+		name, renamed := d.Table.Feeder(at).Name, d.Table.Feeder(d.Table.Successor(at)).Name
+		if i := slices.IndexFunc(r.Breakers, func(b report.Breaker) bool { return b.Name == name || b.Name == renamed }); i >= 0 {
 			b := r.Breakers[i]
-			b.Why, b.CannotClose, h.breakers[at] = clip(b.Why), clip(b.CannotClose), &b
+			b.Why, b.CannotClose, b.NeedsNewOrder, h.breakers[at] = clip(b.Why), clip(b.CannotClose), clip(b.NeedsNewOrder), &b
 		}
 	}
 	d.reports[from], d.Watches[from] = h, r.WatchOnly
@@ -180,12 +180,14 @@ func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
 	return s, seen
 }
 
-// lastRead returns where a feeder's closer has last said that it stands, however long ago.
-func (d *Desk) lastRead(at int) report.Position {
-	if h := d.reports[d.Table.Gateways(at)[0]]; h != nil && h.breakers[at] != nil {
-		return h.breakers[at].Position
+// lastSeenOpen goes by the last word of a feeder's closer, however old that is.
+func (d *Desk) lastSeenOpen(at int) bool {
+	h := d.reports[d.Table.Gateways(at)[0]]
+	if h == nil || h.breakers[at] == nil {
+		return false
 	}
-	return report.Unknown
+	b := h.breakers[at]
+	return b.Position == report.Open || b.Position == report.Unknown && b.Mover != nil && b.Mover.To == report.Open
 }
 
 // unseen reports whether no gateway says where a feeder of the table stands.
@@ -207,7 +209,9 @@ func (s sight) knows(slot uint64, t *Turn) bool {
 }
 
 // byAnotherHand reports whether it is known that the mesh has not opened a breaker that reads open.
-func (s sight) byAnotherHand() bool { return s.Untripped && !s.Permit }
+func (s sight) byAnotherHand() bool {
+	return !s.Permit && (s.Untripped || s.closer && !s.Standby && s.OpenedBy(report.ByOther))
+}
 
 // moved dates the breaker's last change, as far as that can be believed. This host's clock is no bound while it is plainly slow.
 func (s sight) moved(notBefore time.Time) time.Time {
@@ -223,9 +227,13 @@ func (s sight) moved(notBefore time.Time) time.Time {
 
 func (d *Desk) observe(feeders []int, now time.Time) {
 	for _, at := range feeders {
-		if s, seen := d.sight(at, now); seen && s.Position == report.Open {
+		s, seen := d.sight(at, now)
+		if !seen {
+			continue
+		}
+		if d.noteTripByName(at, s); s.Position == report.Open {
 			d.seenOpen(at, s, now)
-		} else if seen {
+		} else {
 			d.seenClosed(at, s, now)
 		}
 	}
@@ -280,6 +288,9 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 		t.Failed = cmp.Or(t.Failed, openedByOthers)
 		t.Held = t.wanted() || t.Held && !s.knows(t.Changed, t)
 	case (s.Standby || !s.closer) && !s.Permit: // Only its closer knows whether the trip has left.
+	case s.OpenedBy("") && !s.Permit:
+		t.Failed = cmp.Or(t.Failed, openedUnseen)
+		t.Held = t.wanted() || t.Held && !s.knows(t.Changed, t)
 	case !justEnded, s.Permit && !t.bounced:
 		t.bounced = justEnded
 		t.Held, t.Off, t.On, t.Failed, t.WatchOnly = true, s.moved(t.Tripped), time.Time{}, "", s.watchOnly
@@ -293,17 +304,18 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 // stillOpen ends the outage of a feeder that reads open, if it is no longer the trip of that outage which keeps it so.
 func (d *Desk) stillOpen(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
-	if t.lastOpen = s.at; s.LockedOut && s.closer {
-		t.lockedOut = s.at
-	}
+	t.lastOpen = s.at
 	closedSince := o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done && !t.Off.After(t.Released) && !t.Off.After(cmp.Or(o.Took, t.Off))
 	switch tripped := o.Slot == t.Slot && o.Wants == report.Open; {
 	case !t.wanted() && (closedSince || s.OtherShed && s.knows(t.Changed, t) && d.Board.OpenedBy(at).Slot == 0):
 		d.end(at, o.Took, now)
 		t.Held = false
 	case tripped && t.OffBy != 0 && o.Before == report.Closed && t.Off.Before(t.Tripped):
-		d.end(at, time.Time{}, now)
-		t.Earlier, t.Off, t.On = t.Earlier+t.On.Sub(t.Off), time.Time{}, time.Time{}
+		slot := t.OffBy
+		if d.end(at, time.Time{}, now); d.sharesOf(at).booked[slot].lasted == 0 {
+			d.amend(at, slot, t.On.Sub(t.Off))
+		}
+		t.Off, t.On = time.Time{}, time.Time{}
 	case tripped && o.Undone && t.OffBy == 0 && !s.Permit:
 		d.end(at, time.Time{}, now)
 		t.Failed = closedByOthers
@@ -376,12 +388,15 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 		}
 	case !t.On.IsZero() && s.step <= d.Standing.Slot:
 		t.Failed = closedByOthers
+	case t.On.IsZero() && o.Slot == t.Slot && o.Wants == report.Open && o.Undone: // This host has missed the time off.
+		t.Failed = closedByOthers
 	case t.On.IsZero() && d.missedTrip(t, s):
 		why := cmp.Or(s.refused, s.Why, "it still reads closed")
 		if !s.closer {
 			why = cmp.Or(s.refused, "it still reads closed, and "+d.whySilent(at, now))
 		}
-		if o.Slot == t.Slot && o.Wants == report.Open && s.closer && t.Failed == "" && !d.halted(now) && !d.haltedAt(at, d.Standing.Began()) {
+		excused := d.halted(now) || d.haltedAt(at, d.Standing.Began()) || s.ClosedByAPerson(d.Standing.Began())
+		if o.Slot == t.Slot && o.Wants == report.Open && s.closer && t.Failed == "" && (o.Stage == report.Sent || !excused) {
 			t.Stuck = why
 		}
 		if s.unloadedBy(o) && s.at.Sub(t.Tripped) < confirmWithin {

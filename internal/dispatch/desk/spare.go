@@ -12,6 +12,8 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
+const sparedThere = "its gateway has it as spared, until an order has it under --include"
+
 // orderFollowsWithin is more than the longest period.
 const orderFollowsWithin = 15 * time.Second
 
@@ -79,7 +81,9 @@ func (d *Desk) surveyAfter(directives []*step.Directive, now time.Time) []*feede
 	feeders := d.survey(now, now)
 	for _, given := range directives {
 		for _, f := range where(feeders, func(f *feeder) bool { return slices.Contains(given.Feeders, f.at) }) {
-			f.spared = given.Do == step.Spare
+			if f.spared = given.Do == step.Spare; f.why == sparedThere {
+				f.fit, f.why = true, ""
+			}
 		}
 	}
 	return feeders

@@ -55,13 +55,18 @@ type Turn struct {
 	waits, retried bool
 	// waited is set once such a wait has ended, and waitAlarmed if its gateway's alarm may be that of the wait.
 	waited, waitAlarmed bool
-	// lastOpen is when it was last reported open, and lockedOut when under a lockout.
-	lastOpen, lockedOut time.Time
+	// lastOpen is when it was last reported open.
+	lastOpen time.Time
+	// guessed is set if the step that opened it is not known, so that Slot is an earlier turn's.
+	guessed bool
+	// stuckBy is the slot of the last directive that has failed to open it.
+	stuckBy uint64
 }
 
 const (
 	closedByOthers = "it had opened, and somebody has closed it"
 	openedByOthers = "somebody else had opened it"
+	openedUnseen   = "it is not known whether its trip has opened it"
 	waitedInVain   = "its trip has waited in vain for the voters' word, or behind other commands"
 )
 
@@ -105,6 +110,7 @@ func (d *Desk) turn(at int) *Turn { return cmp.Or(d.Turns[at], &Turn{}) }
 
 // beginTurn takes a step's trip of a feeder.
 func (d *Desk) beginTurn(at int, m *step.Motion, now time.Time) {
+	d.sharesOf(at)
 	switch last := d.turn(at); {
 	case m.Slot <= last.Slot:
 	case last.isOff():
@@ -112,7 +118,7 @@ func (d *Desk) beginTurn(at int, m *step.Motion, now time.Time) {
 		last.Tripped, last.Released, last.Owed = m.Opened, time.Time{}, time.Time{}
 	default:
 		d.Turns[at] = &Turn{
-			Slot: m.Slot, Changed: m.Slot, Tripped: m.Opened, Earlier: last.spent(m.Opened, m.Order.Rotation()),
+			Slot: m.Slot, Changed: m.Slot, Tripped: m.Opened, Earlier: d.book(at, m.Opened, m.Order.Rotation()),
 			Held: true, Load: d.loadBefore(at, m.Slot, now), learned: now, retried: last.inLine(), Stuck: last.Stuck,
 		}
 	}
@@ -130,7 +136,9 @@ func (d *Desk) followStanding(now time.Time) {
 		case last.isOff():
 			last.Owed, last.Released = last.Released, time.Time{}
 		case d.Table.MayOpen(&step.Order{}, at) == nil, d.unseen(at, now): // The step that opened it is not known here.
+			earlier := d.book(at, m.Opened, m.Order.Rotation())
 			d.Turns[at] = &Turn{Slot: last.Slot, Changed: m.Slot, Tripped: m.Began(), Held: true, Load: d.load(at, nil), Stuck: last.Stuck, learned: now}
+			d.Turns[at].Earlier, d.Turns[at].guessed = earlier, true
 		}
 	}
 	for at, t := range d.Turns {

@@ -56,6 +56,8 @@ func (p *planner) views(feeders []*feeder) (views []*qmeshv1.FeederView) {
 		}
 		if f.turn.isOff() {
 			v.OffSince = stamp(f.turn.Off)
+		} else if p.openByName(f) {
+			v.OffSince = stamp(p.Board.OpenedBy(f.at).At)
 		}
 		views = append(views, v)
 	}
@@ -81,16 +83,18 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 	shed := where(p.feeders, func(f *feeder) bool { return f.sheds })
 	v.OffMw, v.UnseenMw = megawatts(loadKW(shed...)), megawatts(loadKW(where(shed, func(f *feeder) bool { return !f.seen })...))
 	for _, f := range p.feeders { // A failure stays in view for as long as its order stands.
-		if f.state == on && f.turn.Failed != "" && f.turn.Failed != openedByOthers && !f.turn.Tripped.Before(p.began) {
+		if f.state == on && f.turn.Failed != "" && f.turn.Failed != openedByOthers && f.turn.Failed != openedUnseen && !f.turn.Tripped.Before(p.began) {
 			f.state, f.why = failedToOpen, f.turn.Failed
 		}
 	}
 	p.showSpared()
 	p.showOpened()
+	v.OpenedMw = megawatts(loadKW(where(p.feeders, func(f *feeder) bool { return p.openByName(f) && (v.GetWatchOnly() || !f.watchOnly) })...))
 	v.Differing = slices.DeleteFunc(slices.Sorted(maps.Keys(d.reports)), func(gateway string) bool {
 		return d.reports[gateway].differs == "" || d.silent(d.reports[gateway], now)
 	})
 	v.Concerns = append(v.Concerns, p.feederConcerns(v)...)
+	p.showUnmoved()
 	d.showDirectives(v, now)
 	v.Reminders = p.remind()
 	v.Feeders = p.views(where(p.feeders, func(f *feeder) bool {

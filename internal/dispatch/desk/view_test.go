@@ -124,7 +124,7 @@ func TestStuckFeederStaysInViewUntilATripHasWorked(t *testing.T) {
 	wantReminders(1)
 	w.byHand(0, report.Open)
 	w.byHand(0, report.Closed)
-	if w.desks[1].Acknowledge([]string{"f0", "F1"}) == nil {
+	if w.desks[1].Acknowledge([]string{"f0", "F1"}, w.now) == nil {
 		t.Error("it takes a misspelt name")
 	}
 	wantReminders(1)

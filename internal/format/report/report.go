@@ -122,6 +122,12 @@ type Breaker struct {
 	Untripped bool `json:"untripped,omitempty"`
 	// CannotClose is why a new order could not close it now, a sag aside. While it is closed, that is what would bar a close after a trip.
 	CannotClose string `json:"cannotClose,omitempty"`
+	// NeedsNewOrder is why the standing order could not, if a new one could.
+	NeedsNewOrder string `json:"needsNewOrder,omitempty"`
+	// Mover is nil until its position has been read, and from an earlier release.
+	Mover *Mover `json:"mover,omitempty"`
+	// Unshown is set while it has not moved since a command left that asks it to.
+	Unshown bool `json:"unshown,omitempty"`
 	// Alarm is empty, or its worst: missed, mismatched, held_back or unconfirmed.
 	Alarm string `json:"alarm,omitempty"`
 	Why   string `json:"why,omitempty"`
@@ -129,6 +135,33 @@ type Breaker struct {
 	Order *Order `json:"order,omitempty"`
 	// ByHand holds its part in each other one that is among the report's Orders, or is a directive in force. Such a part ends at Stage.
 	ByHand []Order `json:"byHand,omitempty"`
+}
+
+// Hand is who has moved a breaker. It is empty if that may have been the mesh, or anybody else.
+type Hand string
+
+// ByOther is no command of the mesh, and ByName a person's for this one breaker. Gateways also name "sag", "operator", "restore" and "step".
+const (
+	ByName  Hand = "name"
+	ByOther Hand = "other"
+)
+
+// Mover is who has put a breaker where it was last seen, and by when.
+type Mover struct {
+	By Hand      `json:"by,omitempty"`
+	To Position  `json:"to"`
+	At time.Time `json:"at"`
+}
+
+// ClosedByAPerson reports whether one has closed it after some date. Its gateway then trips it for no order that began by then.
+func (b *Breaker) ClosedByAPerson(after time.Time) bool {
+	m := b.Mover
+	return m != nil && m.To == Closed && (m.By == ByName || m.By == ByOther) && m.At.After(after)
+}
+
+// OpenedBy reports whether it was last seen open, by some hand.
+func (b *Breaker) OpenedBy(hand Hand) bool {
+	return b.Mover != nil && b.Mover.To == Open && b.Mover.By == hand
 }
 
 // PartIn returns the breaker's part in the order of a slot, or nil if the report shows none.
@@ -160,6 +193,10 @@ type Order struct {
 	Undone bool      `json:"undone,omitempty"`
 	// Waits is set while a step is in force, and its command waits for the voters' word or behind other commands.
 	Waits bool `json:"waits,omitempty"`
+	// PutsBack is set if it opens what a shed has closed, as a reserve's restore does.
+	PutsBack bool `json:"putsBack,omitempty"`
+	// CameBack is set if its close has left, and the breaker has moved and is open again.
+	CameBack bool `json:"cameBack,omitempty"`
 }
 
 type message struct {

@@ -222,12 +222,16 @@ func (b *Board) End(s Standing) {
 	}
 }
 
-// Inherit takes over the marks that another authority's board has on the feeders which a table has since given to this one.
-// It reports whether there was any. Each gets the lowest slot that stands here, so that this authority's next word ends it.
+// Inherit takes over the marks of the feeders that a table has since renamed, or moved here from the authority of another board.
+// That may be this one. It reports whether there was any. Each gets the lowest slot that stands, so that the next word ends it.
 func (b *Board) Inherit(t *Table, other *Board) (changed bool) {
 	for into, from := range map[*entries[int]]entries[int]{&b.Opened: other.Opened, &b.Spared: other.Spared} {
-		for at, e := range from {
-			if here := (*into)[at]; e.stands() && t.Lists(at) && !here.stands() && e.Set.At.After(here.Ended.At) {
+		for was, e := range from {
+			if !e.stands() {
+				continue
+			}
+			at := t.Successor(was)
+			if here := (*into)[at]; t.Lists(at) && !here.stands() && e.Set.At.After(here.Ended.At) {
 				into.raise(at, Mark{here.Ended.Slot + 1, e.Set.At}, Mark{})
 				changed = true
 			}

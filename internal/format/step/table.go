@@ -73,16 +73,20 @@ func (t *Table) Find(name string) (at int, found bool) {
 	return at, found
 }
 
-// Successor returns the row that has the contact of a retired one under a new name, or nil.
-func (t *Table) Successor(at int) *manifest.Feeder {
+// Successor returns the position of the row that has a retired one's contact under a new name. For any other row it returns its own.
+func (t *Table) Successor(at int) int {
 	was := t.Feeder(at)
-	if !was.Retired || was.Point("position") == "" {
-		return nil
+	if was == nil || !was.Retired || was.Point("position") == "" {
+		return at
 	}
-	return t.Feeder(slices.IndexFunc(t.body.Feeders, func(f manifest.Feeder) bool {
+	renamed := slices.IndexFunc(t.body.Feeders, func(f manifest.Feeder) bool {
 		differs := func(key string) bool { return f.Point(key) != was.Point(key) }
 		return !f.Retired && f.Gateways[0] == was.Gateways[0] && !slices.ContainsFunc([]string{"protocol", "address", "unit", "outstation", "position"}, differs)
-	}))
+	})
+	if renamed < 0 {
+		return at
+	}
+	return renamed
 }
 
 // Gateways names the agents that switch a feeder: its closer, and then the standbys.

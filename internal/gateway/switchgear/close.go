@@ -3,6 +3,7 @@ package switchgear
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Why a close must wait, or can never go.
@@ -124,13 +125,10 @@ func (o *Output) awaitsExpiry(t *Task, v View) bool {
 	})
 }
 
-// Unclosable says why a dispatcher's order could not close the breaker, whatever the grid does, or returns "".
+// Unclosable says why a dispatcher's order that began at some date could not close the breaker, whatever the grid does, or returns "".
 // For one that reads closed, that is what would stand in the way after a trip.
-func (o *Output) Unclosable(v View) string {
-	release := &Task{Order: &Order{ByHand: true, Step: true, Began: v.Latest, Opened: v.Latest, Seen: v.Now}, Kind: Restore}
-	if hold := o.StepHold(); hold != nil {
-		release.Began = hold.Began
-	}
+func (o *Output) Unclosable(began time.Time, v View) string {
+	release := &Task{Order: &Order{ByHand: true, Step: true, Began: began, Opened: v.Latest, Seen: v.Now}, Kind: Restore}
 	lock, r := v.Lock(release), o.Steady(v.Position, v.Now)
 	lockout := cmp.Or(lock.Set, lock.Unseen, lock.Unread)
 	switch why := cmp.Or(o.Missing.bars(release), lock.Unsigned, lock.Halted); {

@@ -1,6 +1,9 @@
 package switchgear
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	spared       = "a dispatcher has spared it"
@@ -35,9 +38,29 @@ func (t *Task) mayYetShow(v View) bool {
 
 // mayBeUndone reports whether a task is a directive's, and an earlier command the other way may yet show. A load transfer goes on once it is done.
 func (o *Output) mayBeUndone(t *Task, v View) bool {
-	return t.Directive && slices.ContainsFunc(o.Tasks[:slices.Index(o.Tasks, t)], func(earlier *Task) bool {
+	return t.Directive && (v.Position.Level == t.To && !o.neverShown(v.Position).IsZero() || slices.ContainsFunc(o.Tasks[:slices.Index(o.Tasks, t)], func(earlier *Task) bool {
 		return earlier.To != t.To && (earlier.mayYetShow(v) || earlier.othersMayYetShow(t, v))
-	})
+	}))
+}
+
+// neverShown returns the time of the last command against a reading, if the breaker has not moved since. No time ends that doubt.
+// A trip may follow a close that has not shown, and no close follows such a trip.
+func (o *Output) neverShown(r Reading) (sent time.Time) {
+	if r.Level == Open {
+		sent = o.closed
+	} else if o.last.to == Open {
+		sent = o.last.left
+	}
+	if o.Level || o.Sense != Contact || !r.Known || r.Switched.After(sent) {
+		return time.Time{}
+	}
+	return sent
+}
+
+// Unshown reports whether such a command has had its time.
+func (o *Output) Unshown(r Reading, now time.Time) bool {
+	sent := o.neverShown(r)
+	return !sent.IsZero() && now.Sub(sent) >= BlindFor
 }
 
 // othersMayYetShow is mayYetShow for another process: the closer until a later task came, or the one from which this has taken over.
@@ -48,7 +71,8 @@ func (t *Task) othersMayYetShow(later *Task, v View) bool {
 	}
 	mayBeRepeated := t.Kind == Shed && !t.prompt
 	unseen := (t.Stage != Done || mayBeRepeated) && !t.elsewhere() && !t.Refused && (v.Standby || old(t, v))
-	return unseen && v.Now.Sub(until) < BlindFor && v.Latest.Sub(t.Expires) < BlindFor
+	neverShown := (t.Stage == Due || t.Stage == Sent || t.Trouble == fromBefore) && t.End.After(t.Seen) && !v.Position.Switched.After(t.Seen)
+	return unseen && (neverShown || v.Now.Sub(until) < BlindFor && v.Latest.Sub(t.Expires) < BlindFor)
 }
 
 // ClosedForGood reports whether a breaker reads closed, and no directive that it has had can still trip it.

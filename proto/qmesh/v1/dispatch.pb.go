@@ -701,8 +701,9 @@ type FeederView struct {
 	Group      string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	State      FeederView_State       `protobuf:"varint,4,opt,name=state,proto3,enum=qmesh.v1.FeederView_State" json:"state,omitempty"`
 	// The load that it carries, or did before its trip. That is the table's figure unless it was measured, and at most twice that.
-	Mw       float64                `protobuf:"fixed64,5,opt,name=mw,proto3" json:"mw,omitempty"`
-	Measured bool                   `protobuf:"varint,6,opt,name=measured,proto3" json:"measured,omitempty"`
+	Mw       float64 `protobuf:"fixed64,5,opt,name=mw,proto3" json:"mw,omitempty"`
+	Measured bool    `protobuf:"varint,6,opt,name=measured,proto3" json:"measured,omitempty"`
+	// Set while it was last seen open by an order or by name.
 	OffSince *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=off_since,json=offSince,proto3" json:"off_since,omitempty"`
 	TooLong  bool                   `protobuf:"varint,8,opt,name=too_long,json=tooLong,proto3" json:"too_long,omitempty"`
 	Why      string                 `protobuf:"bytes,9,opt,name=why,proto3" json:"why,omitempty"`
@@ -964,7 +965,9 @@ type SheddingView struct {
 	// While there is one, no gateway that has heard it closes anything.
 	StandDowns []*StandDown `protobuf:"bytes,20,rep,name=stand_downs,json=standDowns,proto3" json:"stand_downs,omitempty"`
 	// A stand-down has ended the order, so nothing more is switched until a dispatcher orders again.
-	Halted        bool `protobuf:"varint,21,opt,name=halted,proto3" json:"halted,omitempty"`
+	Halted bool `protobuf:"varint,21,opt,name=halted,proto3" json:"halted,omitempty"`
+	// The load of the feeders that were last seen open by name, and that off_mw leaves out.
+	OpenedMw      float64 `protobuf:"fixed64,22,opt,name=opened_mw,json=openedMw,proto3" json:"opened_mw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1147,13 @@ func (x *SheddingView) GetHalted() bool {
 		return x.Halted
 	}
 	return false
+}
+
+func (x *SheddingView) GetOpenedMw() float64 {
+	if x != nil {
+		return x.OpenedMw
+	}
+	return 0
 }
 
 type AcknowledgeRequest struct {
@@ -1726,7 +1736,7 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"j\n" +
 	"\x10SheddingResponse\x128\n" +
 	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\x12\x1c\n" +
-	"\telsewhere\x18\x02 \x03(\tR\telsewhere\"\x91\x05\n" +
+	"\telsewhere\x18\x02 \x03(\tR\telsewhere\"\xae\x05\n" +
 	"\fSheddingView\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1d\n" +
 	"\n" +
@@ -1754,7 +1764,8 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\treminders\x18\x13 \x03(\tR\treminders\x124\n" +
 	"\vstand_downs\x18\x14 \x03(\v2\x13.qmesh.v1.StandDownR\n" +
 	"standDowns\x12\x16\n" +
-	"\x06halted\x18\x15 \x01(\bR\x06halted\"L\n" +
+	"\x06halted\x18\x15 \x01(\bR\x06halted\x12\x1b\n" +
+	"\topened_mw\x18\x16 \x01(\x01R\bopenedMw\"L\n" +
 	"\x12AcknowledgeRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x18\n" +
 	"\afeeders\x18\x02 \x03(\tR\afeeders\"\x15\n" +

@@ -1,0 +1,198 @@
+package desk_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// A desk goes by its gateways' word on who has moved a breaker.
+
+func TestHostThatHasMissedAPersonsCloseLeavesThatFeederOutOfTheOrder(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.desks[0] = nil
+	w.order(1, 10, time.Minute)
+	w.run(5 * time.Second)
+	w.breakers[0].Mover = &report.Mover{By: report.ByName, To: report.Closed, At: w.now}
+	w.byHand(0, report.Closed)
+	w.run(5 * time.Second)
+	w.desks[1] = nil
+	w.start(0, desk.Memory{})
+	w.run(5 * time.Minute)
+	w.wantMoves(0, 1)
+	w.order(0, 20, 0)
+	w.wantOff("f0 f1")
+}
+
+func TestOpeningThatNoGatewayCanAscribeIsMadeUpForAndNamed(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.gateways[0].cut = true
+	w.order(0, 10, 0)
+	b := w.breakers[0]
+	b.Position, b.Untripped, b.Mover = report.Open, false, &report.Mover{To: report.Open, At: w.now}
+	b.Order = &report.Order{Authority: "north", Slot: w.saved[0].Slot, ID: w.saved[0].ID, Wants: report.Open, Stage: report.Done, Before: report.Unknown}
+	w.gateways[0].cut, w.gateways[0].step = false, w.saved[0].Slot
+	w.report()
+	w.run(time.Minute)
+	w.wantOff("f0 f1")
+	w.wantView(0, 10, 10, "open, perhaps by an order's trip")
+}
+
+func TestBreakerThatNoShedHasOpenedIsNotCalledShed(t *testing.T) {
+	for _, restores := range []bool{true, false} {
+		w := newWorld(t, 100, tens(2)...)
+		b := w.breakers[0]
+		b.Position, b.OtherShed, b.Order = report.Open, true, &report.Order{Authority: "north", ID: "auto/1", Wants: report.Open, Stage: report.Done, PutsBack: restores}
+		if !restores {
+			b.Mover = &report.Mover{By: report.ByOther, To: report.Open}
+		}
+		w.report()
+		w.wantView(0, 0, 0)
+	}
+}
+
+func TestFeederThatIsOpenByNameShowsItsLoadAndItsTimeAlsoOnceItIsSilent(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.wantByName(openIt, 0, true, "")
+	w.breakers[0].Order.MWBefore = new(5.3)
+	w.report()
+	for _, state := range []qmeshv1.FeederView_State{qmeshv1.FeederView_STATE_OPENED, qmeshv1.FeederView_STATE_SILENT} {
+		f := w.wantFeeder(0, state, map[bool]string{true: "last seen off"}[w.gateways[0].cut])
+		if f.GetMw() != 5.3 || f.GetOffSince() == nil || w.view(0).GetOpenedMw() != 5.3 {
+			t.Errorf("it shows %v", w.view(0))
+		}
+		w.gateways[0].cut = true
+		w.run(3 * time.Minute)
+	}
+}
+
+func TestOutageOfAShedFeederThatIsOpenedByNameOutlastsTheRestore(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.wantByName(openIt, 0, true, "")
+	w.wantFeeder(0, qmeshv1.FeederView_STATE_OFF, "open by name")
+	w.order(0, 0, 0)
+	w.run(10 * time.Minute)
+	w.wantFeeder(0, qmeshv1.FeederView_STATE_OPENED, "")
+	if w.wantView(0, 0, 0); len(w.desks[0].Ended) > 0 || w.view(0).GetOpenedMw() != 10 {
+		t.Fatalf("it shows %v, and has ended %v", w.view(0), w.desks[0].Ended)
+	}
+	w.wantByName(closeIt, 0, true, "")
+	if len(w.desks[0].Ended) != 1 || !w.desks[0].Ended[0].GetOn().AsTime().Equal(w.now) {
+		t.Errorf("it has ended %v", w.desks[0].Ended)
+	}
+}
+
+func TestTripByNameThatFailsIsRememberedUntilOneWorks(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	b := w.breakers[0]
+	b.stuck, b.Alarm, b.Why = true, "missed", "it has not been seen to move"
+	w.wantByName(openIt, 0, false, "not been seen to move")
+	w.wantFeeder(0, qmeshv1.FeederView_STATE_FAILED_TO_OPEN, "not been seen to move")
+	b.stuck, b.Alarm = false, ""
+	if w.run(time.Minute); len(w.view(0).GetReminders()) != 1 {
+		t.Fatalf("it shows %v", w.view(0))
+	}
+	w.wantByName(openIt, 0, true, "")
+	if w.wantByName(closeIt, 0, true, ""); len(w.view(0).GetReminders()) > 0 {
+		t.Errorf("it shows %v", w.view(0))
+	}
+}
+
+func TestSwitchingByNameSaysWhatItsGatewayCannotVouchFor(t *testing.T) {
+	for says, lie := range map[string]func(*report.Report){
+		"file differs":    func(r *report.Report) { r.Differs = []string{"point.f0/position: at must be 3"} },
+		"has never shown": func(r *report.Report) { r.Breakers[0].Unshown, r.Breakers[0].Order.Stage = true, report.Due },
+	} {
+		w := newWorld(t, 100, tens(2)...)
+		w.gateways[0].lie = lie
+		w.wantByName(closeIt, 0, false, says)
+	}
+}
+
+func TestCloseOntoAFaultNeedsAttention(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.wantByName(openIt, 0, true, "")
+	w.breakers[0].stuck = true
+	w.gateways[0].lie = func(r *report.Report) { r.Breakers[0].Order.CameBack = true }
+	w.wantByName(closeIt, 0, false, "reads open")
+	w.wantView(0, 0, 0, "open again soon after its close")
+}
+
+func TestMarksFollowARenamedFeederAndADeletedOneStaysInView(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.body.Feeders[0].Points = []manifest.Point{{Key: "position", Value: "3"}}
+	w.wantByName(openIt, 0, true, "")
+	w.wantByName(openIt, 1, true, "")
+	renamed := w.body.Feeders[0]
+	renamed.Name, w.breakers[0].Name, w.body.Feeders[0].Retired, w.body.Feeders[1].Retired = "f9", "f9", true, true
+	w.body.Feeders = append(w.body.Feeders, renamed)
+	w.publish()
+	w.report()
+	w.wantFeeder(2, qmeshv1.FeederView_STATE_OPENED, "")
+	w.wantView(0, 0, 0, "f1 has left the table while it was open by name")
+	tooltest.Must(0, w.desks[0].Acknowledge([]string{"f1"}, w.now))
+	w.wantView(0, 0, 0)
+}
+
+func TestOrderNamesTheDeadCloserWhoseWordWouldFreeItsLimit(t *testing.T) {
+	w := newWorld(t, 10, tens(4)...)
+	w.body.Feeders[0].Gateways = append(w.body.Feeders[0].Gateways, w.body.Feeders[2].Gateways...)
+	w.publish()
+	w.gateways[1].lie = func(r *report.Report) {
+		r.Breakers = append(r.Breakers, report.Breaker{Name: "f0", Position: w.breakers[0].Position, Standby: true})
+	}
+	w.order(0, 10, 0)
+	w.gateways[0].cut = true
+	w.run(time.Minute)
+	w.byHand(0, report.Closed)
+	w.run(time.Minute)
+	if concerns := fmt.Sprint(w.view(0).GetConcerns()); !strings.Contains(concerns, "name another first in the table: g0") {
+		t.Errorf("it says %s", concerns)
+	}
+}
+
+func TestHostThatWasAwayForSomeTurnsHasTheSameLineAsOneThatWasNot(t *testing.T) {
+	tooltest.Slow(t)
+	for away := 70 * time.Second; away < 12*time.Minute; away += 50 * time.Second {
+		w := newWorld(t, 100, tens(5)...)
+		w.order(0, 10, time.Minute)
+		w.run(150 * time.Second)
+		memory := stored(w.desks[1].Memory)
+		w.desks[1] = nil
+		w.run(away)
+		w.start(1, memory)
+		w.report()
+		w.run(5 * time.Minute)
+		for at := range w.breakers {
+			if here, there := w.desks[0].Turns[at].Earlier, w.desks[1].Turns[at].Earlier; (here - there).Abs() > 5*time.Second {
+				t.Errorf("after %v away it books %v for f%d, and not %v", away, there, at, here)
+			}
+		}
+	}
+}
+
+func TestHostWhoseClockIsSlewedTakesTheStepsThatItHadPassedOver(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.astray, w.desks[1] = w.desks[1], nil
+	for ; w.skew > -70*time.Second; w.skew -= time.Second {
+		w.run(2 * time.Second)
+	}
+	w.order(0, 0, 0)
+	for w.run(time.Minute); w.skew < 0; w.skew += time.Second {
+		w.run(10*time.Second, w.report)
+		if v := w.astray.View(w.now.Add(w.skew), false); v.GetOrderedMw() != 0 && !v.GetUnsure() {
+			t.Fatalf("it shows %v", v)
+		}
+	}
+	w.desks[1], w.astray = w.astray, nil
+	w.wantView(1, 0, 0)
+}

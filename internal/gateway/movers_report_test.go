@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func (b *bench) reported() (its report.Breaker) {
+	b.g.locked(func() { its = b.g.report().Breakers[0] })
+	return its
+}
+
+func TestReportSaysWhichOrdersCouldNotCloseABreakerAndWhoHasMovedIt(t *testing.T) {
+	tooltest.Slow(t)
+	onTable(t, tabled, func(b *bench) {
+		want := func(noOrder, onlyANewOne bool) {
+			t.Helper()
+			time.Sleep(5 * second)
+			if r := b.reported(); r.CannotClose != "" != noOrder || r.NeedsNewOrder != "" != onlyANewOne || !r.OpenedBy("step") {
+				t.Fatalf("it reports %+v", r)
+			}
+		}
+		b.turnOff()
+		want(false, false)
+		b.set("lockout", 1)
+		want(true, false)
+		b.set("lockout", 0)
+		want(false, true)
+		b.give(b.stepOf(2, nil, []int{ours}))
+		want(false, false)
+		before := time.Now()
+		b.set("position", 0)
+		if time.Sleep(2 * second); !new(b.reported()).ClosedByAPerson(before) {
+			t.Errorf("it reports %+v", b.reported().Mover)
+		}
+	})
+}
+
+func TestBreakerThatIsOpenByNameStaysSoInAnotherAuthorityUntilItIsClosedThere(t *testing.T) {
+	tooltest.Slow(t)
+	reserve := tabled + strings.Replace(shedHead, "local = false", "local = true\nreserve = true", 1) + `close = [{ breaker = "feeder", at_least = 30 }]`
+	onTable(t, reserve, func(b *bench) {
+		row := *b.Feeders().Feeder(ours)
+		south := func(feeders ...manifest.Feeder) {
+			b.g.locked(func() {
+				b.g.sources[1] = dispatched{southern{b.site}, step.NewTable(&manifest.Body{
+					Hosts: []manifest.Host{{Name: "centre"}}, Agents: []manifest.Agent{{Name: "chief"}, {Name: "site"}, {Name: "remote"}},
+					Authorities: []manifest.Authority{{Name: "south"}}, Grants: []manifest.Grant{{LimitKW: 30_000, AloneKW: 30_000}}, Feeders: feeders,
+				}, "south")}
+			})
+		}
+		b.set("position", 1)
+		b.sign(func(f *manifest.Feeder) { f.Authority = 1 })
+		south(row)
+		opening := b.directiveOf(step.Directive{Do: step.Open, Feeders: []int{ours}})
+		opening.Authority = "south"
+		b.give(opening)
+		time.Sleep(2 * validFor)
+		south()
+		b.sign(func(*manifest.Feeder) {})
+		b.automatic("shed", "30")
+		if time.Sleep(validFor + second); len(b.sent()) > 0 {
+			t.Fatalf("it has sent %q", b.sent())
+		}
+		b.byName(step.Close)
+		time.Sleep(15 * second)
+		words := b.closedWords()
+		if !slices.Contains(b.sent(), "shut=1") || len(words) != 1 {
+			t.Fatalf("it has sent %q, and gives the words %v", b.sent(), words)
+		}
+		b.give(b.directiveOf(step.Directive{Do: step.Closed, Words: words}))
+		if time.Sleep(second); len(b.board().Opened) > 0 || b.reported().OtherShed {
+			t.Errorf("it is still held: %+v", b.board())
+		}
+	})
+}
