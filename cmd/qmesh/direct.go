@@ -63,7 +63,10 @@ func newCloseCommand() *cobra.Command {
 
 // undirected says that a directive is not done only if its host has said that it never will be.
 func undirected(ctx context.Context, err error) error {
-	refusals := []connect.Code{connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodePermissionDenied, connect.CodeFailedPrecondition, connect.CodeUnimplemented}
+	refusals := []connect.Code{connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodePermissionDenied, connect.CodeFailedPrecondition}
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fmt.Errorf("NOT DONE: the host runs a release that has no such command. Switch the hosts to this one first: %w", err)
+	}
 	if connect.IsWireError(err) && slices.Contains(refusals, connect.CodeOf(err)) {
 		return fmt.Errorf("NOT DONE: %w", inPlainWords(err))
 	}

@@ -54,7 +54,7 @@ func answerThat(t *testing.T, gateway *client.Agent, breaker string, stands repo
 	answerWith(t, gateway, func(result *client.Result) []report.Report {
 		slot := map[string]uint64{"main": result.GetSlot()}
 		part := &report.Order{Authority: "main", Slot: result.GetSlot(), ID: result.GetMotion().GetId(), Wants: report.Open, Stage: report.Sent}
-		return []report.Report{{Sent: time.Now(), Orders: slot, Steps: slot, Breakers: []report.Breaker{{Name: breaker, Position: stands, Alarm: "missed", Order: part}}}}
+		return []report.Report{{Sent: time.Now(), Signs: true, Orders: slot, Steps: slot, Breakers: []report.Breaker{{Name: breaker, Position: stands, Alarm: "missed", Order: part}}}}
 	})
 }
 
@@ -68,6 +68,12 @@ func TestOrderByHandNamesAStuckBreakerThatIsNotInTheTable(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestShedByHandThatNoGatewayAnswersNeedsAttention(t *testing.T) {
+	onDispatchersHost(t, func(_ *testing.T, _ *hosttest.Mesh, want func(string, string, error)) {
+		want("propose main storm/ --body shed --options shed,hold --valid-for 30s", "Not answered", needsAttention)
+	})
 }
 
 func TestDispatchersHostGoesOnReadingReportsDuringAnOrderByHand(t *testing.T) {

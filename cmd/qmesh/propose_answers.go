@@ -60,7 +60,8 @@ func awaitAnswers(ctx context.Context, agent *client.Agent, desk dispatchCalls, 
 		a.expect(body, order, asked)
 	}
 	for a.unsettled() && a.err == nil && ctx.Err() == nil {
-		if connect.CodeOf(a.readAtDesk(ctx, desk, order)) == connect.CodeFailedPrecondition {
+		// A host of an older release has no such call.
+		if code := connect.CodeOf(a.readAtDesk(ctx, desk, order)); code == connect.CodeFailedPrecondition || code == connect.CodeUnimplemented {
 			a.receive(ctx, agent, order)
 		}
 		if a.unsettled() && ctx.Err() == nil {
@@ -112,7 +113,9 @@ func (a *answers) expect(body *manifest.Body, order *client.Result, orVoters boo
 	named, closes := strings.CutPrefix(string(order.GetMotion().GetBody()), "close ")
 	closes = closes && strings.Contains(named, "/") && slices.Contains(order.GetMotion().GetOptions(), "close")
 	a.closes = closes && (orVoters || len(table.Feeders) > 0)
-	a.owed = a.owed || a.closes
+	// Silence from every gateway must not pass for a motion that is none of theirs.
+	switches := slices.Contains([]string{"shed", "restore"}, string(order.GetMotion().GetBody())) && order.GetWinner() != step.Hold
+	a.owed = a.owed || a.closes || switches && len(table.Feeders) > 0
 	inTable := false
 	for _, at := range table.Feeders {
 		f, gateways := table.Feeder(at), table.Gateways(at)

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -121,7 +123,11 @@ func (o *ordering) give(authority string, mw *float64) error {
 		return err
 	}
 	defer conn.Close()
-	desk := client.Service(conn, credential, dispatchService)
+	return o.giveAt(client.Service(conn, credential, dispatchService))
+}
+
+func (o *ordering) giveAt(desk dispatchCalls) error {
+	ctx, authority := o.command.Context(), o.request.GetAuthority()
 	for {
 		answer, err := desk.Order(ctx, connect.NewRequest(&o.request))
 		switch {
@@ -141,6 +147,9 @@ func (o *ordering) give(authority string, mw *float64) error {
 			o.tell("The plan has changed meanwhile, and nothing was ordered.\n")
 			o.tellOfSparing()
 		}
+		if err := leftOut(&o.request, answer.Msg); err != nil {
+			return err
+		}
 		if err := o.show(answer.Msg, 0, func(p *page) { o.writePlan(p, answer.Msg) }); err != nil || o.planOnly {
 			return err
 		}
@@ -150,6 +159,16 @@ func (o *ordering) give(authority string, mw *float64) error {
 		}
 		o.request.Give = &qmeshv1.OrderRequest_Confirm{Confirm: answer.Msg.GetDigest()}
 	}
+}
+
+// leftOut refuses a plan that does not answer all of its request. A host of an older release drops the fields that it does not know.
+func leftOut(request *qmeshv1.OrderRequest, plan *qmeshv1.OrderResponse) error {
+	for _, name := range request.GetExcept() {
+		if !slices.ContainsFunc(plan.GetSpared(), func(f *qmeshv1.FeederView) bool { return norm.NFC.String(f.GetName()) == norm.NFC.String(name) }) {
+			return fmt.Errorf("nothing was ordered, since the host's plan does not spare %q. It runs a release that has no --except: switch the hosts to this one first", name)
+		}
+	}
+	return nil
 }
 
 // tellOfSparing is for an order that was confirmed and not given. What it spares or includes is saved a round ahead of it.

@@ -31,6 +31,8 @@ type keptBoard struct {
 	step.Board
 	// Lacks is set until all from before the state was made have been read.
 	Lacks bool `json:"lacks,omitempty"`
+	// Unvouched is set while only the gateway's own host has said what those were. A recap ends that.
+	Unvouched bool `json:"unvouched,omitempty"`
 }
 
 // directives is what a gateway knows of an authority's. The gateway's lock guards it.
@@ -49,6 +51,7 @@ func (g *Gateway) resumeBoards(s state) {
 	for authority, f := range g.feeders {
 		kept, found := s.Boards[authority]
 		kept.Lacks = kept.Lacks || !found || s.Directives != g.state.Directives
+		kept.Unvouched = (kept.Unvouched || kept.Lacks) && !g.mesh.onlyVotesIn(authority)
 		f.keptBoard, f.ledger.Board = kept, &f.Board
 		for other, its := range s.Boards {
 			if g.feeders[other] == nil {
@@ -76,7 +79,9 @@ func (g *Gateway) readBoard(ctx context.Context, authority string) {
 		}
 	}
 	g.locked(func() {
-		g.feeders[authority].read, g.feeders[authority].Lacks = true, false
+		f, s := g.feeders[authority], g.sourceOf(authority)
+		mayHide := hasDispatchers(s) && s.Feeders().OutlastsValidity(s.FeedersAt(time.Time{}), g.clock.Latest())
+		f.read, f.Lacks, f.Unvouched = true, false, f.Unvouched && mayHide
 		g.look()
 	})
 }
@@ -102,7 +107,7 @@ func hasDispatchers(s source) bool {
 // sureOf reports whether the gateway knows all of an authority's directives that stand. It needs the gateway's lock.
 func (g *Gateway) sureOf(authority string) bool {
 	f := g.feeders[authority]
-	return f.read && !g.sourceOf(authority).PrunedBefore().After(f.Recapped)
+	return f.read && !f.Unvouched && !g.sourceOf(authority).PrunedBefore().After(f.Recapped)
 }
 
 // enterDirective takes a saved tally, and reports whether it is a directive. It needs the gateway's lock.
@@ -123,7 +128,7 @@ func (g *Gateway) enterDirective(o *verify.Outcome) bool {
 		g.newNamed = append(g.newNamed, savedDirective{d, o})
 	}
 	if d.Do == step.Recap && d.Opened.After(now.Date(g.started)) && !d.Opened.After(f.Recapped) && !g.mesh.onlyVotesIn(o.Authority) {
-		f.read = true
+		f.read, f.Unvouched = true, false
 	}
 	if !f.Equal(before) {
 		f.changed, g.directed = time.Now(), true

@@ -171,6 +171,30 @@ func TestGatewayThatIsUnsureTripsAndClosesAgainAfterARecap(t *testing.T) {
 	})
 }
 
+func TestGatewayThatHasLostItsStateTakesNoHostsWordThatNothingStands(t *testing.T) {
+	tooltest.Slow(t)
+	onTable(t, tabled, func(b *bench) {
+		b.set("position", 1)
+		b.standDown()
+		b.stop()
+		time.Sleep(25 * time.Hour)
+		b.forget()
+		b.with(func() { b.past = nil }) // Its host hides the stand-down.
+		b.replace()
+		for range 2 {
+			time.Sleep(10 * second)
+			b.byName(step.Close)
+			if b.want(time.Minute, "", heldBack); !b.board().Unsure {
+				t.Fatalf("it reports %+v", b.board())
+			}
+			b.restart(second)
+		}
+		b.give(b.directiveOf(step.Directive{Do: step.Recap}))
+		b.byName(step.Close)
+		b.want(5*second, "shut=1", "")
+	})
+}
+
 func TestStandDownIsConfirmedOnlyOnceItIsOnDisk(t *testing.T) {
 	onTable(t, tabled, func(b *bench) {
 		b.with(func() { b.diskError = errFull })

@@ -71,6 +71,7 @@ func (c *nightCentre) start() {
 			}
 			d := &nightDesk{centre: c, authority: authority, ctx: ctx, turn: make(chan struct{}, 1)}
 			d.Desk, c.desks[authority] = desk.New(n.newest().tables[authority], []string{c.agent}, memory, n.now()), d
+			d.TableAt = func(opened time.Time) *step.Table { return n.tableAt(&c.nightHost, authority, opened) }
 			n.parts.Go(d.lead)
 		}
 		c.follow()
@@ -139,7 +140,7 @@ func (d *nightDesk) propose(s *step.Step, planned uint64) error {
 
 func (d *nightDesk) enact(given *step.Directive) error {
 	d.at(func(now time.Time) { given.After = d.Board.Ahead(now) })
-	o, err := d.put(given.Body(), func(id string) string { return step.DirectiveIDPrefix + id }, nil)
+	o, err := d.put(given.Body(), given.MotionID, nil)
 	if err == nil {
 		given.Slot, given.Expires = o.Slot, o.Expires
 	}

@@ -52,7 +52,8 @@ func (b *bench) sign(change func(*manifest.Feeder)) {
 	body := &manifest.Body{
 		Hosts:       []manifest.Host{{Name: "centre", Key: siteKey.Public()}},
 		Agents:      []manifest.Agent{{Name: "chief"}, {Name: "site"}, {Name: "remote"}, {Name: "other"}},
-		Authorities: []manifest.Authority{{Name: "main"}},
+		Authorities: []manifest.Authority{{Name: "main", Caps: manifest.Caps{MaxValidity: 24 * time.Hour}}},
+		Issued:      time.Now(),
 		Grants:      []manifest.Grant{{LimitKW: 30_000, AloneKW: 30_000, Rotation: time.Millisecond}},
 		Feeders: []manifest.Feeder{
 			{Name: "feeder", Gateways: []manifest.AgentID{1, 2}, Device: "cabinet", UsualKW: 4000, Ordered: true, UnderFrequency: true},

@@ -196,6 +196,9 @@ func (f *feeder) judge(s sight, o *report.Order, drill bool) {
 	switch t := f.turn; {
 	case t.isOff() && t.wanted():
 		f.state = off
+		if f.opened || !s.Permit && s.closer && s.sent.Sub(t.Off) > closeTakes {
+			f.why = f.bar
+		}
 	case t.isOff():
 		f.state, f.why = failedToClose, cmp.Or(s.Why, s.CannotClose, "it still reads open")
 	case s.Position == report.Open:

@@ -109,9 +109,7 @@ func anotherOrder(b *report.Breaker) string {
 // showOpened has the breakers that stand open by name read so, with the load that they had.
 func (p *planner) showOpened() {
 	for _, f := range where(p.feeders, func(f *feeder) bool { return f.opened && p.Table.Lists(f.at) }) {
-		if f.state == off {
-			f.why = f.bar
-		} else if f.state == out || f.state == failedToClose {
+		if f.state == out || f.state == failedToClose {
 			f.state, f.why, f.shedAside = opened, "", false
 		}
 		if f.turn.isOff() || !p.openByName(f) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -106,6 +107,11 @@ func (t *Table) Voters() []string {
 		return nil
 	}
 	return t.body.AgentNames(t.body.Authorities[t.id].Voters)
+}
+
+// OutlastsValidity reports whether the network of a first manifest has rounds that no voter vouches for any more.
+func (t *Table) OutlastsValidity(first *Table, now time.Time) bool {
+	return int(t.id) >= len(t.body.Authorities) || now.Sub(first.body.Issued) > t.body.Authorities[t.id].OrDefault().MaxValidity
 }
 
 // AllGateways names those that switch a feeder.
