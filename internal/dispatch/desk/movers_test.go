@@ -161,14 +161,18 @@ func TestOrderNamesTheDeadCloserWhoseWordWouldFreeItsLimit(t *testing.T) {
 
 func TestHostThatWasAwayForSomeTurnsHasTheSameLineAsOneThatWasNot(t *testing.T) {
 	tooltest.Slow(t)
-	for away := 70 * time.Second; away < 12*time.Minute; away += 50 * time.Second {
+	for away := 70 * time.Second; away < 12*time.Minute; away += 25 * time.Second {
 		w := newWorld(t, 100, tens(5)...)
 		w.order(0, 10, time.Minute)
 		w.run(150 * time.Second)
 		memory := stored(w.desks[1].Memory)
 		w.desks[1] = nil
 		w.run(away)
-		w.start(1, memory)
+		if w.start(1, memory); away%(10*time.Second) == 0 { // The reports come long before the steps.
+			w.desks[1] = desk.New(w.table, []string{"d1"}, stored(memory), w.now.Add(-time.Minute))
+			w.report()
+			w.desks[1].Saved(w.now, w.saved...)
+		}
 		w.report()
 		w.run(5 * time.Minute)
 		for at := range w.breakers {

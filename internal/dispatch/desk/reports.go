@@ -364,6 +364,9 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	if !t.Held || t.isOff() && !s.knows(t.Slot, t) && t.OffBy == 0 { // The second is a report from before the trip.
 		return
 	}
+	if t.isOff() && s.step > d.ledger.Newest().Slot && now.Sub(d.started).Abs() < confirmWithin { // It may have had more turns since.
+		return
+	}
 	if reopening := t.OffBy != 0 && (o.Slot < t.Slot || o.Slot == t.Slot && o.Stage != report.Done); t.isOff() {
 		if d.end(at, d.closedAt(t, s), now); reopening {
 			t.Off, t.On, t.ended, t.learned = time.Time{}, time.Time{}, time.Time{}, now

@@ -39,7 +39,9 @@ func (d *Desk) book(at int, now time.Time, whole time.Duration) time.Duration {
 	case spent < t.Earlier: // The emergency is a new one.
 		clear(s.booked)
 	case !t.guessed:
-		s.booked[t.Slot] = booking{spent - t.Earlier, t.Failed != "" || !t.On.IsZero() && t.EarliestOn.IsZero()}
+		release := d.releaseOf(at, t.Slot)
+		watched := release != nil && release.Opened.Equal(t.Released) && !t.On.IsZero() && t.EarliestOn.IsZero() && t.On.Before(now)
+		s.booked[t.Slot] = booking{spent - t.Earlier, t.Failed != "" || watched}
 	}
 	if len(d.recent) == keptSteps {
 		s.since = max(s.since, d.recent[0].Slot)
