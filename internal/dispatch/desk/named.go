@@ -121,7 +121,7 @@ func (p *planner) showOpened() {
 				before = o.MWBefore
 			}
 		}
-		f.load = p.Desk.load(f.at, before)
+		f.load = p.load(f.at, before)
 	}
 }
 

@@ -243,6 +243,6 @@ func drops(s *step.Step, earlier *step.Motion) bool {
 // unfinished reports whether further steps could still switch something.
 func (p *planner) unfinished() bool {
 	return p.order.KW > 0 || slices.ContainsFunc(p.feeders, func(f *feeder) bool {
-		return f.turn.Held && !(f.heldByName() && f.turn.isOff()) && (f.state != failedToClose || f.permit)
+		return f.turn.Held && (!f.heldByName() || !f.turn.isOff()) && (f.state != failedToClose || f.permit)
 	})
 }

@@ -173,7 +173,7 @@ func (b *Board) endThrough(d *Directive) {
 // rewindStops is entries.rewind for the stand-downs. Those that have ended stay known, since a restart gives them again.
 func (b *Board) rewindStops(d *Directive) {
 	far := func(date time.Time) bool { return date.Sub(d.Opened) > farAhead }
-	free := d.Slot
+	free := d.Slot - 1
 	for _, slot := range slices.Sorted(maps.Keys(b.Stops)) {
 		s := b.Stops[slot]
 		if s.By != "" && !b.stands(slot) {
@@ -185,7 +185,8 @@ func (b *Board) rewindStops(d *Directive) {
 			continue
 		}
 		if s.At = d.Opened; b.stands(slot) {
-			for free--; b.Stops[free].By != ""; free-- {
+			for b.Stops[free].By != "" {
+				free--
 			}
 			b.Stops[free], s.Over, s.Resumes = stop{By: s.By, At: s.At, Was: slot, Resumes: s.Resumes}, true, nil
 		}
