@@ -266,8 +266,16 @@ func TestCloseByNameIsNotDoneWhileASecondTripMayYetShowThoughACrewHasClosed(t *t
 					if shows {
 						b.set("position", 1)
 					}
-					if time.Sleep(7 * second); done() == shows {
-						t.Errorf("done is %v", shows)
+					if time.Sleep(20 * second); done() {
+						t.Fatal("it is done, though the repeat may still be queued, or has undone it")
+					}
+					b.with(func() { b.stuck = false })
+					for _, fresh := range []step.Verb{step.Open, step.Close} {
+						b.byName(fresh)
+						time.Sleep(15 * second)
+					}
+					if !done() {
+						t.Error("a fresh close has taken, and the doubt goes on")
 					}
 				})
 			})

@@ -307,7 +307,7 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 	if m := o.Mover; m != nil && o.Sense == switchgear.Contact {
 		b.Mover = &report.Mover{By: report.Hand(m.By), To: positionAt(m.Level), At: m.At}
 	}
-	if b.Unshown = o.Unshown(o.reading(), time.Now()); o.feeder.of != nil && !o.standby {
+	if o.feeder.of != nil && !o.standby {
 		b.CannotClose = g.unclosable(o, g.clock.Latest())
 	}
 	if standing := g.standingStep(o.feeder.of); standing != nil && standing.names(o) && position == report.Open && b.CannotClose == "" && !o.standby {

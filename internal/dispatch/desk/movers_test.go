@@ -109,7 +109,7 @@ func TestTripByNameThatFailsIsRememberedUntilOneWorks(t *testing.T) {
 func TestSwitchingByNameSaysWhatItsGatewayCannotVouchFor(t *testing.T) {
 	for says, lie := range map[string]func(*report.Report){
 		"file differs":    func(r *report.Report) { r.Differs = []string{"point.f0/position: at must be 3"} },
-		"has never shown": func(r *report.Report) { r.Breakers[0].Unshown, r.Breakers[0].Order.Stage = true, report.Due },
+		"has never shown": func(r *report.Report) { r.Breakers[0].Order.Stage = report.Due },
 	} {
 		w := newWorld(t, 100, tens(2)...)
 		w.gateways[0].lie = lie

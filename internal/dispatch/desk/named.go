@@ -87,10 +87,10 @@ func (d *Desk) switched(given *step.Directive, r *qmeshv1.DirectResponse, now ti
 		r.Notes = []string{"its gateway only watches, so nothing is switched"}
 	case miswired:
 		r.Notes = []string{"NOT KNOWN where the breaker stands, since its gateway's file differs from the table: " + h.differs}
-	case !r.GetDone() && b.Unshown && b.Position == wants:
-		r.Notes = []string{fmt.Sprintf("NOT KNOWN whether the breaker stays %s: an earlier command the other way has left, and has never shown", wants)}
 	case opposed:
 		r.Notes = []string{anotherOrder(b)}
+	case b.Position == wants && part.Stage == report.Due:
+		r.Notes = []string{fmt.Sprintf("NOT KNOWN whether the breaker stays %s: an earlier command the other way may have left, and has never shown", wants)}
 	case !r.GetDone():
 		r.Notes = []string{fmt.Sprintf("the breaker reads %s: %s", clip(string(b.Position)), cmp.Or(b.Why, "its command is "+clip(string(part.Stage))))}
 	}

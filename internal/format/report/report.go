@@ -126,8 +126,6 @@ type Breaker struct {
 	NeedsNewOrder string `json:"needsNewOrder,omitempty"`
 	// Mover is nil until its position has been read, and from an earlier release.
 	Mover *Mover `json:"mover,omitempty"`
-	// Unshown is set while it has not moved since a command left that asks it to.
-	Unshown bool `json:"unshown,omitempty"`
 	// Alarm is empty, or its worst: missed, mismatched, held_back or unconfirmed.
 	Alarm string `json:"alarm,omitempty"`
 	Why   string `json:"why,omitempty"`

@@ -38,29 +38,30 @@ func (t *Task) mayYetShow(v View) bool {
 
 // mayBeUndone reports whether a task is a directive's, and an earlier command the other way may yet show. A load transfer goes on once it is done.
 func (o *Output) mayBeUndone(t *Task, v View) bool {
-	return t.Directive && (v.Position.Level == t.To && !o.neverShown(v.Position).IsZero() || slices.ContainsFunc(o.Tasks[:slices.Index(o.Tasks, t)], func(earlier *Task) bool {
-		return earlier.To != t.To && (earlier.mayYetShow(v) || earlier.othersMayYetShow(t, v))
+	return t.Directive && (o.neverShown(v.Position) || slices.ContainsFunc(o.Tasks[:slices.Index(o.Tasks, t)], func(earlier *Task) bool {
+		return earlier.To != t.To && (earlier.mayYetShow(v) || earlier.othersMayYetShow(t, v) || o.repeatMayShow(earlier, v))
 	}))
 }
 
-// neverShown returns the time of the last command against a reading, if the breaker has not moved since. No time ends that doubt.
+// repeatMayShow reports whether a device may still queue a second trip for a task. Only a close that has been seen to take rules that out.
+func (o *Output) repeatMayShow(t *Task, v View) bool {
+	byAnother := (v.Standby || old(t, v)) && t.Stage == Done && !t.prompt && t.End.After(t.Seen)
+	took := func(later *Task) bool {
+		return later.takesBack() && (later.Lowered || later.raised && (v.Standby || old(later, v)))
+	}
+	return t.Kind == Shed && (t.doubled || byAnother) && !slices.ContainsFunc(o.after(t), took)
+}
+
+// neverShown reports whether a command against a reading has left, and the breaker has not moved since. No time ends that doubt.
 // A trip may follow a close that has not shown, and no close follows such a trip.
-func (o *Output) neverShown(r Reading) (sent time.Time) {
+func (o *Output) neverShown(r Reading) bool {
+	var sent time.Time
 	if r.Level == Open {
 		sent = o.closed
 	} else if o.last.to == Open {
 		sent = o.last.left
 	}
-	if o.Level || o.Sense != Contact || !r.Known || r.Switched.After(sent) {
-		return time.Time{}
-	}
-	return sent
-}
-
-// Unshown reports whether such a command has had its time.
-func (o *Output) Unshown(r Reading, now time.Time) bool {
-	sent := o.neverShown(r)
-	return !sent.IsZero() && now.Sub(sent) >= BlindFor
+	return !sent.IsZero() && !r.Switched.After(sent)
 }
 
 // othersMayYetShow is mayYetShow for another process: the closer until a later task came, or the one from which this has taken over.

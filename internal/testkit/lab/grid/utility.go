@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -58,6 +59,7 @@ func (u *Utility) Start(ctx context.Context, dir string) error {
 	if u.dir = filepath.Join(dir, "net"); err != nil {
 		return err
 	}
+	body.Issued = time.Now().Truncate(time.Second) // The gateways of an old network would wait for a recap.
 	err = u.start(body, func(config *hostproc.Config) {
 		config.PlainLinks = u.PlainLinks
 		if u.Lies && config.Host == liar {
