@@ -107,7 +107,10 @@ func stateOf(f *qmeshv1.FeederView) string {
 		text = "WATCH ONLY, would be " + text
 	}
 	if f.GetOffSince() != nil {
-		text += ", opened at " + f.GetOffSince().AsTime().Local().Format(time.DateTime)
+		if f.GetState() != qmeshv1.FeederView_STATE_OPENED {
+			text += ", opened"
+		}
+		text += " at " + f.GetOffSince().AsTime().Local().Format(time.DateTime)
 	}
 	if f.GetTooLong() {
 		text += ", TOO LONG"

@@ -152,7 +152,7 @@ func TestOpenAndCloseExitWith0OnlyOnTheWordOfContactsThatLagStickAndRefuse(t *te
 		}
 		station.Refuse(0, false)
 		opening.Want(0, "=east reads open")
-		other.await(`=east +5 MW \(usual\) +opened\n$`, "", "feeders")
+		other.await(`5 MW more are open by name\n.*=east +5 MW \(usual\) +opened at [-0-9: ]+\n$`, "", "feeders")
 		other.await("ordered 0 MW", "", "restore", "north", "--yes", "--as", "chief")
 
 		station.Stick(0, true)
