@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -73,7 +74,8 @@ func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed ro
 	case r.ContentLength < 0:
 		body.ReadCloser = &unsizedBody{ReadCloser: sent, meter: body, refused: discard}
 	default:
-		if err := body.expect(int(r.ContentLength)); err != nil {
+		body.announced = int(min(r.ContentLength, math.MaxInt32))
+		if err := body.expect(body.announced); err != nil {
 			discard()
 			return err
 		}

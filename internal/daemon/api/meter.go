@@ -30,6 +30,8 @@ type meteredBody struct {
 	method          protoreflect.MethodDescriptor
 	limit           int
 	json, enveloped bool
+	// announced is the size of a body that is not enveloped, or 0 if that is not known.
+	announced int
 	// unread is what is left of the present message. A body that is not enveloped is whole once that has been read.
 	unread  []byte
 	whole   bool
@@ -187,6 +189,7 @@ func (b *meteredBody) next() ([]byte, error) {
 		message.Grow(envelopeSize + size + bytes.MinRead)
 		message.Write(envelope[:])
 	}
+	message.Grow(b.announced + bytes.MinRead)
 	start := message.Len()
 	_, err := io.CopyN(&message, b.ReadCloser, int64(size))
 	switch b.whole = !b.enveloped; {

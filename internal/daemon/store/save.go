@@ -73,6 +73,19 @@ func (w *writer) guard(use func() error) (err error) {
 	return use()
 }
 
+// update ends by unmapping the pages that bbolt has read. They stay in the kernel's cache, and would otherwise count as the host's memory.
+func (w *writer) update(write func(*bolt.Tx) error) error {
+	var mapped int64 // The map never shrinks.
+	err := w.db.Update(func(tx *bolt.Tx) error {
+		mapped = tx.Size()
+		return write(tx)
+	})
+	if err == nil {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, w.db.Info().Data, uintptr(mapped), unix.MADV_DONTNEED)
+	}
+	return err
+}
+
 func (w *writer) close() (err error) {
 	if w.db != nil {
 		err, w.db = w.db.Close(), nil
@@ -147,7 +160,7 @@ func (b *base) save(rows *btree.BTreeG[row], count uint32) error {
 		}
 		defer pin(b.file, p.touched)()
 		err = b.writer.guard(func() error {
-			return b.writer.db.Update(func(tx *bolt.Tx) error { return b.write(tx, rows, p.counted, next) })
+			return b.writer.update(func(tx *bolt.Tx) error { return b.write(tx, rows, p.counted, next) })
 		})
 	}
 	// A commit that failed may be there all the same, and the next goes on from it.
