@@ -160,6 +160,11 @@ func (a *Agent) Describe(ctx context.Context) (*Identity, error) {
 	return read(ctx, a, qmeshv1connect.AgentServiceClient.Describe, &qmeshv1.DescribeRequest{})
 }
 
+// Glance is Describe without the present slots, for routine checks. Unlike that, it costs the agent's other programs no place in the host's queue.
+func (a *Agent) Glance(ctx context.Context) (*Identity, error) {
+	return read(ctx, a, qmeshv1connect.AgentServiceClient.Describe, &qmeshv1.DescribeRequest{Passive: true})
+}
+
 // CheckClock is Describe, and has the host ask the voters for how long its clock has run. A later call has the answer.
 func (a *Agent) CheckClock(ctx context.Context) (*Identity, error) {
 	return read(ctx, a, qmeshv1connect.AgentServiceClient.Describe, &qmeshv1.DescribeRequest{CheckClock: true})

@@ -25,6 +25,9 @@ func (a *Actuator) Ageless(opened time.Time) bool {
 // describeHost has the clock checked while an order waits for that.
 func (a *Actuator) describeHost(ctx context.Context) (*client.Identity, error) {
 	describe := a.config.Host.Describe
+	if agent, plain := a.config.Host.(*client.Agent); plain {
+		describe = agent.Glance
+	}
 	a.mu.Lock()
 	if host, checks := a.config.Host.(clockChecker); checks && a.doubtsAnAge() {
 		describe = host.CheckClock

@@ -92,7 +92,7 @@ func (g *Gateway) hostHealth(ctx context.Context) map[string]float64 {
 	defer cancel()
 	// A host that refuses the agent's credential takes no vote and gives no order, however well it is.
 	// Nor does one whose manifests cannot be trusted.
-	who, err := g.agent.Describe(brief)
+	who, err := g.agent.Glance(brief)
 	g.noteAgent(who.GetAgent())
 	err = cmp.Or(g.noteTrouble(), err)
 	var answer *connect.Response[qmeshv1.StatusResponse]

@@ -20,7 +20,7 @@ type agentService struct{ *Server }
 func (s agentService) Describe(ctx context.Context, r *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[qmeshv1.DescribeResponse], error) {
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.DescribeResponse, error) {
 		who, m := callerOf(ctx), n.Env.Manifest()
-		if who.role == agentRole { // No proposal that it has given up may open after the slots of this answer.
+		if who.role == agentRole && !r.Msg.GetPassive() { // No proposal that it has given up may open after the slots of this answer.
 			s.described.note(callOf(ctx), n.Env.Now())
 		}
 		answer := &qmeshv1.DescribeResponse{
@@ -46,6 +46,9 @@ func (s agentService) Describe(ctx context.Context, r *connect.Request[qmeshv1.D
 				answer.ProposesTo = append(answer.ProposesTo, a.Name)
 				answer.PresentSlots[a.Name] = n.Rounds.FreshDate(manifest.AuthorityID(id))
 			}
+		}
+		if r.Msg.GetPassive() {
+			clear(answer.GetPresentSlots())
 		}
 		return answer, nil
 	}))

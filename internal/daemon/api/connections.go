@@ -19,6 +19,8 @@ const (
 	maxStrangers = 256
 	// probation is how long a connection may stay without showing one.
 	probation = 10 * time.Second
+	// longestLag bounds what a connection that was opened ahead of its use can pass for a round trip.
+	longestLag = 3 * time.Second
 	// freeReads lets a new connection show its credential, however busy other strangers keep the host.
 	freeReads = 16
 	// acceptGap and acceptBurst bound what connecting can cost, and give each stranger time to show a credential.
@@ -43,6 +45,8 @@ type connection struct {
 	program
 	// remote says that it is under TLS, and so may cross a network, which can hide that the caller has hung up.
 	remote bool
+	// lag is how long its first call took to come. Under TLS that is at least a round trip to the program, whatever lies between.
+	lag atomic.Int64
 	// pinged says that it speaks HTTP/2.
 	pinged atomic.Bool
 	// polled is the socket, once the loop has taken it over. The door's lock guards it.
@@ -107,6 +111,7 @@ func (c *connection) giveTo(owner *share) error {
 	if err := owner.take(connections, 1); err != nil {
 		return err
 	}
+	c.lag.Store(int64(min(time.Since(c.connected), longestLag)))
 	c.payer.Store(owner)
 	c.leaveStrangers()
 	unwatch := context.AfterFunc(owner.life, func() { _ = c.Close() })

@@ -151,6 +151,37 @@ func TestProposalOpensAfterItsAgentsNextDescribeOnlyIfItsCallerIsStillThere(t *t
 	})
 }
 
+func TestRoutineCheckOnAnotherConnectionSendsNoProposalBack(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	source := certified()
+	hosttest.Test(t, func(t *testing.T) {
+		body := squareBody()
+		body.Authorities[0].Period = 2 * time.Second
+		mesh := hosttest.New(t, body)
+		ip, trust := putUnderTLS(t, mesh, source)
+		for _, name := range fourHosts {
+			mesh.Start(name)
+		}
+		mesh.AwaitReady(fourHosts...)
+		conn := client.DialTLS(ip+":7381", trust.Clone())
+		defer conn.Close()
+		ctx, checker := hosttest.Context(t), conn.Agent(mesh.Credential(0))
+		checked(checker.Propose(ctx, proposal("first")))(t)
+		checked(checker.Propose(ctx, proposal("at the start of a slot")))(t)
+		waiting := line{tls.Client(checked(endpoint.Endpoint{Network: "tcp", Address: ip + ":7381"}.Dial(ctx))(t), trust), t}
+		defer func() { _ = waiting.Close() }()
+		waiting.ask(mesh.Credential(0), "AgentService/Propose", `{"authority": "main", "id": "shed", "options": ["shed", "hold"]}`)
+		time.Sleep(500 * time.Millisecond)
+		if slots := checked(checker.Glance(ctx))(t).GetPresentSlots(); len(slots) > 0 {
+			t.Errorf("it names the slots %v, after which a proposal may yet open", slots)
+		}
+		if status := (buggy{T: t}).status(waiting); status != http.StatusOK {
+			t.Errorf("the proposal got %d", status)
+		}
+	})
+}
+
 func TestBatchOnASlowLineIsTakenThoughItsAgentHasSentAnotherMeanwhile(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()

@@ -47,6 +47,7 @@ func (s *Server) submit(n *node.Node, p *proposal, r *qmeshv1.ProposeRequest, do
 		return
 	}
 	p.node, p.described, p.Caller, p.Agent = n, s.described, p, p.who.agent
+	p.RoundTrip = time.Duration(p.conn.lag.Load())
 	p.Authority, p.Slot, p.Urgent = id, r.GetSlot(), r.GetUrgent()
 	p.Question = tally.Question{
 		Proposer: p.who.name, ID: r.GetId(), Options: r.GetOptions(), Ordered: r.GetOrdered(), Payload: r.GetBody(), ValidFor: time.Duration(r.GetValidForMs()) * time.Millisecond,

@@ -80,7 +80,9 @@ func (VoteStatus) EnumDescriptor() ([]byte, []int) {
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Have the voters asked whether the host's clock has run for longer than clock_run_ms says. A later call has the answer.
-	CheckClock    bool `protobuf:"varint,1,opt,name=check_clock,json=checkClock,proto3" json:"check_clock,omitempty"`
+	CheckClock bool `protobuf:"varint,1,opt,name=check_clock,json=checkClock,proto3" json:"check_clock,omitempty"`
+	// Leave present_slots out. The call then sends back no proposal that waits on another connection, so set it for routine checks.
+	Passive       bool `protobuf:"varint,2,opt,name=passive,proto3" json:"passive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 func (x *DescribeRequest) GetCheckClock() bool {
 	if x != nil {
 		return x.CheckClock
+	}
+	return false
+}
+
+func (x *DescribeRequest) GetPassive() bool {
+	if x != nil {
+		return x.Passive
 	}
 	return false
 }
@@ -1668,10 +1677,11 @@ var File_qmesh_v1_agent_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x14qmesh/v1/agent.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"2\n" +
+	"\x14qmesh/v1/agent.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"L\n" +
 	"\x0fDescribeRequest\x12\x1f\n" +
 	"\vcheck_clock\x18\x01 \x01(\bR\n" +
-	"checkClock\"\xf8\x04\n" +
+	"checkClock\x12\x18\n" +
+	"\apassive\x18\x02 \x01(\bR\apassive\"\xf8\x04\n" +
 	"\x10DescribeResponse\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +

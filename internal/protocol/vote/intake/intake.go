@@ -60,6 +60,8 @@ type Proposal struct {
 	Until time.Duration
 	// NotBefore is how long it only keeps its place.
 	NotBefore time.Duration
+	// RoundTrip is how much longer its caller needs to propose again, for being far away.
+	RoundTrip time.Duration
 
 	queue *queue
 	// waitsFor is why its last try opened nothing.

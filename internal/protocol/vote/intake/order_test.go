@@ -108,3 +108,23 @@ func TestProposalThatFoundTheQueueFullFollowsNoLaterOne(t *testing.T) {
 	_ = o.ask("shed", false)
 	o.wantPassed(o.ask("restore", false))
 }
+
+// doubted is a caller that may have gone.
+type doubted struct{}
+
+func (doubted) Allowed() error  { return nil }
+func (doubted) Gone() bool      { return false }
+func (doubted) Overtaken() bool { return true }
+
+func TestFarCallerKeepsItsPlaceWhileItProposesAgain(t *testing.T) {
+	o, first := newOrdering(t), queued(0, "first")
+	first.Caller, first.RoundTrip = doubted{}, 600*time.Millisecond
+	first.Done = func(round.Opened, error) {
+		o.After(800*time.Millisecond, func() { o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Add(queued(0, "first")) }) })
+	}
+	o.Hosts[0].Do(func(n *node.Node) {
+		n.Proposals.Add(first)
+		n.Proposals.Add(queued(0, "second"))
+	})
+	o.wantSaved([]string{"first", "second"})
+}

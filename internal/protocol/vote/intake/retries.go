@@ -54,10 +54,10 @@ func (q *queue) awaitsRetry(p *Proposal) bool {
 
 // sendBack is for a proposal whose caller may have gone unseen. One that is still there shows that by proposing again.
 func (q *queue) sendBack(p *Proposal) *round.BusyError {
-	p.sentBack, p.NotBefore = true, q.env.Now()+placeKept
+	p.sentBack, p.NotBefore = true, q.env.Now()+placeKept+p.RoundTrip
 	p.refuse(ErrOvertaken)
 	p.Done = func(round.Opened, error) {}
-	return &round.BusyError{Reason: ErrOvertaken, RetryAfter: placeKept}
+	return &round.BusyError{Reason: ErrOvertaken, RetryAfter: placeKept + p.RoundTrip}
 }
 
 // resume puts a proposal in the place that it had when it was sent back, and reports whether there is one.
