@@ -1,7 +1,7 @@
 # The order of one agent's proposals
 
 **The problem.** Version 7 kept a place for each unsaved id, and refused a passed one once. Model-run tests got an older "restore" saved last in six ways:
-a restart (IC1), a lost refusal, two tries at once, a named slot, `urgent`, and a move.
+a restart ([IC1](bugs/IC1-restart-reorders-waiting-proposals.md)), a lost refusal, two tries at once, a named slot, `urgent`, and a move.
 
 **The rule.** An id is passed once any that its agent gave later has a round. It then never opens. There are no exceptions, and the mark is never taken back.
 
@@ -30,8 +30,19 @@ A place is copied 50 ms after its arrival if it is still unsaved, and no round w
 A host asks the keepers when it has caught up, and when an agent moves to it. Ids that are undated, or dated before then, wait for the answers.
 They wait for a silent keeper for half a second and half a deadline. To wait for good would let one dead host stop an agent.
 
-
+[OP1](bugs/OP1-order-is-forgotten-beyond-its-copies.md) is what that leaves.
 
 ## Cost
 
 A waiting proposal costs a sync, a signature, and a small packet each way to each keeper.
+One that opens at once shares the sync that its round needs anyway. But a disk does one sync at a time, so it can find another's under way.
+
+Mean time in the simulator from a proposal until a voter shows its motion, over 40 rounds, in ms. Version 7 is in brackets.
+
+| A sync takes up to | Alone | Just behind one that waits | Two syncs later |
+| --: | --: | --: | --: |
+| 1 | 2.5 (2.5) | 2.6 (2.5) | 2.6 (2.6) |
+| 10 | 6.5 (7.3) | 8.1 (7.3) | 6.8 (7.1) |
+| 100 | 25.8 (24.4) | 28.6 (24.2) | 25.5 (25.9) |
+
+An opener that holds a lease waits for its disk for 25 ms at most.

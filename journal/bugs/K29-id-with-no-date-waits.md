@@ -13,4 +13,6 @@ The review also counted 4 missed rounds of 200 in one wide run, and 9 schedules 
 
 A model-run check of the clients' record twice saw a dated id refused so, in 200 that were dated within a second of a change of voters (EZ1). By reading, a new term doubts each id that is dated before its start. No small case shows it, so it has no test.
 
+**Not taken:** to have clients date every id. A second run of the same command would then get another id, and give its order twice. [KN23](KN23-freshly-dated-id-is-refused.md) was a case that could be mended.
+
 **Tests.** `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

@@ -1,0 +1,12 @@
+# OP1: the order of proposals is forgotten where no copy of it is left
+
+State: open
+
+Known issue (wrong): A retry can be saved after its agent's later proposal if that agent has since left 1,024 other ids unsaved, or if its host lost its disk while it could not reach the other voters.
+
+It is what the fix of [IM10](IM10-moved-agents-passed-proposal-is-saved.md) leaves, and was seen only in the simulator.
+
+- **No copy.** The disk is lost, or the agent moved from a dead host, before a copy has left: within 50 ms, or while the host is cut off. Or all keepers are silent when the next host asks. In the first case no host knows of the proposal, so its retry looks like a new one.
+- **A full table.** A host remembers 1,024 unsaved ids of an agent, and a keeper 256. To refuse new ids instead would in time stop a gateway, which leaves one behind at each failed round. Untried: to refuse all ids that are dated before the last that was forgotten.
+
+**Expected failures.** `TestOrderOutlastsADiskThatIsLostBeforeAnyCopyHasLeft` and `TestPassedProposalIsRefusedHoweverManyOthersAreUnsaved`.
