@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -64,7 +65,7 @@ func (n *night) judgeUndoing(b *nightBreaker, trip bool, by nightHand, o *verify
 		n.wrong("A: an order goes on in a stand-down", b)
 	case by == handOrder && n.order.began.Before(n.resumed), by == handRestore && b.moved.Before(n.resumed) && n.shed.Before(n.resumed):
 		n.wrong("A: a resume switches", b)
-	case by != handOrder && !trip && b.by == handOrder && !b.spared && b.moved.After(n.order.began) && n.offByOrder() <= n.order.mw():
+	case by != handOrder && !trip && b.by == handOrder && slices.Contains(n.order.named, b):
 		n.wrong("A: a restore undoes an order", b)
 	case by == handRestore && trip && !b.reserving:
 		n.wrong("A: a restore opens what no sag has closed", b)

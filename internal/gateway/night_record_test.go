@@ -34,6 +34,8 @@ type nightRecord struct {
 type nightOrder struct {
 	step.Order
 	began, stepped time.Time
+	// named holds the feeders that its last step has off.
+	named []*nightBreaker
 	// yielded is set once people have closed one of its feeders while it stood still.
 	yielded bool
 	// closes counts those of its steps.
@@ -90,7 +92,7 @@ func (n *night) recordStep(authority string, m *step.Motion) {
 	if m.Since == 0 {
 		n.order, n.ordered, n.disturbed = nightOrder{Order: m.Order, began: time.Now()}, time.Now(), time.Now()
 	}
-	n.order.stepped = time.Now()
+	n.order.stepped, n.order.named = time.Now(), n.breakersAt(m.Off())
 }
 
 func (n *night) recordDirective(authority string, given *step.Directive) {

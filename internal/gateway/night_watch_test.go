@@ -158,9 +158,10 @@ func (n *night) forgotten() (off []*nightBreaker) {
 
 // onScreens reports whether a feeder is off for an order that needs it, or each dispatcher is told otherwise.
 func (n *night) onScreens(b *nightBreaker) bool {
-	return b.by == handOrder && (n.offByOrder() <= n.order.mw() || !slices.ContainsFunc(n.centres, func(c *nightCentre) bool {
+	needed := slices.Contains(n.order.named, b) && n.offByOrder() <= n.order.mw()
+	return needed || b.by == handOrder && !slices.ContainsFunc(n.centres, func(c *nightCentre) bool {
 		return len(c.desks["main"].screen().GetConcerns()) == 0
-	}))
+	})
 }
 
 // putAllRight has people mend the table, deploy it, and put each breaker as it should be by day.
