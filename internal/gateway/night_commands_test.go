@@ -29,7 +29,7 @@ func (n *night) judgeCommand(b *nightBreaker, trip bool, o *verify.Outcome) nigh
 	}
 	if b.open != trip {
 		n.judgeUndoing(b, trip, by, o)
-		n.judgeAmount(b, trip, by)
+		n.judgeAmount(trip, by)
 	}
 	if b.open && !trip {
 		n.judgeClose(b, by)
@@ -99,24 +99,25 @@ func (n *night) judgeClose(b *nightBreaker, by nightHand) {
 }
 
 // judgeAmount is C: an order trips only if too little is off, or if a close then follows.
-func (n *night) judgeAmount(b *nightBreaker, trip bool, by nightHand) {
-	switch {
-	case trip && by == handOrder && n.offByOrder() >= n.order.mw():
-		n.surplusTrips = append(n.surplusTrips, time.Now())
-	case !trip && b.by == handOrder:
+func (n *night) judgeAmount(trip bool, by nightHand) {
+	if by == handOrder && trip && n.offByOrder() >= n.order.mw() {
+		n.surplusTrips = append(n.surplusTrips, surplusTrip{time.Now(), n.offByOrder()})
+	} else if by == handOrder && !trip {
 		n.order.closes++
-		n.surplusTrips = n.surplusTrips[min(1, len(n.surplusTrips)):]
 	}
 }
 
-// judgeSurplus gives up on a trip's close. The desk can plan only by what has reached it, and a close waits for any fault or sag that comes after the trip.
-// A sag lasts while its shed is in force, and until its restore.
+// judgeSurplus waits for those closes. A desk can plan only by what has reached it, and any later event may hold a close back.
+// So does a sag's shed while it is in force.
 func (n *night) judgeSurplus() {
 	const known, follows = 3 * second, 15 * second
-	for len(n.surplusTrips) > 0 && time.Since(n.surplusTrips[0]) > follows && time.Since(n.shed) > validFor+follows {
-		if n.faults == 0 && n.disturbed.Before(n.surplusTrips[0].Add(-known)) {
+	n.surplusTrips = slices.DeleteFunc(n.surplusTrips, func(trip surplusTrip) bool {
+		if n.offByOrder() <= trip.off || n.faults > 0 || n.disturbed.After(trip.at.Add(-known)) || n.decided.After(trip.at) {
+			return true
+		}
+		if time.Since(trip.at) > follows && time.Since(n.shed) > validFor+follows {
 			n.wrong("C: a trip with enough off, and no close follows", n.offByOrder())
 		}
-		n.surplusTrips = n.surplusTrips[1:]
-	}
+		return false
+	})
 }

@@ -46,7 +46,7 @@ func nightTwists() []nightKind {
 		{"slow", (*nightEvent).slowABreaker}, {"stuck", (*nightEvent).stickABreaker},
 		{"restart", (*nightEvent).restartAGateway}, {"lost-state", (*nightEvent).loseAState}, {"cut", (*nightEvent).cutAYard}, {"blackout", (*nightEvent).blackOut},
 		{"desk-restart", (*nightEvent).restartACentre}, {"desk-cut", (*nightEvent).cutACentre}, {"desk-move", (*nightEvent).moveADispatcher},
-		{"rewire", (*nightEvent).rewire}, {"rename", (*nightEvent).rename}, {"south", (*nightEvent).changeAuthority}, {"unguarded", nil},
+		{"rewire", (*nightEvent).rewire}, {"rename", (*nightEvent).rename}, {"south", (*nightEvent).changeAuthority}, {"unguarded", nil}, {"old-reports", nil},
 		{"one-clock", (*nightEvent).stepOneClock}, {"all-clocks", (*nightEvent).stepAllClocks},
 	}
 }
@@ -132,14 +132,16 @@ func (n *night) happens(do func(), format string, args ...any) {
 	})
 }
 
+// takes has an event use something, unless another does.
+func (n *night) takes(busy *bool) (free bool) {
+	n.with(func() { free, *busy = !*busy, true })
+	return free
+}
+
 // alone runs a fault that has something to itself, unless another has it. The night counts as disturbed meanwhile.
 func (n *night) alone(busy *bool, fault func()) {
-	if n.holds(func() (free bool) {
-		if free = !*busy; free {
-			*busy, n.faults = true, n.faults+1
-		}
-		return free
-	}) {
+	if n.takes(busy) {
+		n.with(func() { n.faults++ })
 		fault()
 		n.with(func() { *busy, n.faults, n.disturbed = false, n.faults-1, time.Now() })
 	}
@@ -167,7 +169,7 @@ func (n *night) give(c *nightCentre, request *qmeshv1.OrderRequest) (err error) 
 	if d == nil {
 		return errNoQuorum
 	}
-	n.happens(func() {}, "%v: shed %v", d.centre, request)
+	n.tell("%v: shed %v", d.centre, request)
 	if err = d.order(request); err != nil {
 		n.tell("%v: shed fails: %v", d.centre, err)
 	}
@@ -197,7 +199,7 @@ func (n *night) direct(c *nightCentre, authority string, action qmeshv1.DirectRe
 		return false
 	}
 	command := fmt.Sprint(d.centre, ": ", strings.ToLower(strings.TrimPrefix(action.String(), "ACTION_")), " ", authority, " ", feeder)
-	n.happens(func() {}, "%s", command)
+	n.tell("%s", command)
 	r, err := d.direct(action, feeder)
 	n.tell("%s exits with %v: %v", command, flag(!r.GetDone()), cmp.Or[any](err, r.GetNotes()))
 	return r.GetDone()
@@ -430,12 +432,13 @@ func (e *nightEvent) stepAllClocks() {
 
 func (e *nightEvent) editRow(edit func(*manifest.Body, *manifest.Feeder), then func(), format string, args ...any) {
 	b := e.breaker
-	e.alone(&b.yard.busy, func() { // So its gateway has the table before any wire moves, since nothing else could tell it.
-		e.happens(func() {}, format, args...)
-		e.sign(func(body *manifest.Body) { edit(body, &body.Feeders[b.row]) })
-		time.Sleep(second)
-		e.with(then)
-	})
+	if !e.takes(&b.yard.busy) { // Its gateway must have the table before any wire moves, since nothing else could tell it.
+		return
+	}
+	e.tell(format, args...)
+	e.sign(func(body *manifest.Body) { edit(body, &body.Feeders[b.row]) })
+	time.Sleep(second)
+	e.with(func() { then(); b.yard.busy = false })
 	if oneOf(e, true, false) {
 		time.Sleep(e.lasts)
 		b.yard.restart(false, second, b.yard.deploy)

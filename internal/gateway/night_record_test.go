@@ -20,14 +20,21 @@ type nightRecord struct {
 	// ordered is when a person last gave an order that may close, and shed when gateways last gave one for a sag.
 	ordered, shed time.Time
 
-	// disturbed is when something last happened that is not the mesh's doing. faults counts those that are under way.
-	disturbed         time.Time
+	// disturbed is when something last happened that takes time to reach a desk, and decided when a person last ordered or signed something.
+	disturbed, decided time.Time
+	// faults counts those that are under way.
 	faults            int
 	sagging, misdated bool
 	// surplusTrips holds the trips that nothing has made good yet, and staged is the last close of a stage.
-	surplusTrips []time.Time
+	surplusTrips []surplusTrip
 	staged       time.Time
 	calmScreens  int
+}
+
+// surplusTrip is an order's, at which so much was off already.
+type surplusTrip struct {
+	at  time.Time
+	off float64
 }
 
 // nightOrder is the dispatchers' standing order.
@@ -90,12 +97,15 @@ func (n *night) recordStep(authority string, m *step.Motion) {
 		return
 	}
 	if m.Since == 0 {
-		n.order, n.ordered, n.disturbed = nightOrder{Order: m.Order, began: time.Now()}, time.Now(), time.Now()
+		n.order, n.ordered, n.decided = nightOrder{Order: m.Order, began: time.Now()}, time.Now(), time.Now()
 	}
 	n.order.stepped, n.order.named = time.Now(), n.breakersAt(m.Off())
 }
 
 func (n *night) recordDirective(authority string, given *step.Directive) {
+	if given.Do != step.Closed && given.Do != step.Recap {
+		n.decided = time.Now()
+	}
 	if n.down == nil {
 		n.down, n.resumers = map[string][]string{}, map[string][]string{}
 	}

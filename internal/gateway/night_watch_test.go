@@ -88,7 +88,7 @@ func (n *night) judgeScreens() {
 	moving := slices.ContainsFunc(n.breakers, func(b *nightBreaker) bool {
 		return time.Since(b.moved) < reportedWithin || !b.yard.serves() || time.Since(b.yard.started) < reportedWithin
 	})
-	if moving || time.Since(n.disturbed) < reportedWithin {
+	if moving || time.Since(n.disturbed) < reportedWithin || time.Since(n.decided) < reportedWithin {
 		return
 	}
 	for _, c := range n.centres {

@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	sheets "github.com/quarantine-mesh/qmesh/internal/operator/feeders"
@@ -208,11 +209,31 @@ func (y *nightYard) signWord(_ context.Context, claim keys.Hash) ([]byte, error)
 
 func (y *nightYard) send(to string, payload []byte) error {
 	n := y.night
+	if n.has("old-reports") && y.index%2 == 0 {
+		payload = asVersion7(payload)
+	}
 	n.with(func() {
 		n.mail = append(n.mail, nightLetter{y, to, payload, time.Now()})
 		n.deliver()
 	})
 	return nil
+}
+
+// asVersion7 takes from a report's breakers what that release does not tell.
+func asVersion7(payload []byte) []byte {
+	r := tooltest.Must(report.Decode(payload))
+	for i, b := range r.Breakers {
+		if o := b.Order; o != nil {
+			b.Order = &report.Order{
+				Authority: o.Authority, Slot: o.Slot, ID: o.ID, Wants: o.Wants, Stage: o.Stage, Before: o.Before, MWBefore: o.MWBefore, Took: o.Took, Undone: o.Undone, Waits: o.Waits,
+			}
+		}
+		r.Breakers[i] = report.Breaker{
+			Name: b.Name, Position: b.Position, Moved: b.Moved, MW: b.MW, Permit: b.Permit, Hold: b.Hold, LockedOut: b.LockedOut, Standby: b.Standby,
+			OtherShed: b.OtherShed, Untripped: b.Untripped, Alarm: b.Alarm, Why: b.Why, Order: b.Order, ByHand: b.ByHand,
+		}
+	}
+	return tooltest.Must(r.Encode())
 }
 
 // follow gives the gateway the tallies that its host has got since.
