@@ -638,7 +638,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [XE6](XE6-stream-never-gets-its-backlog-beside-pollers.md) | A stream never gets its backlog beside pollers | fixed |
 | [XE7](XE7-stream-on-an-archiver-skips-tallies.md) | A stream on an archiver skips tallies | fixed |
 | [XE8](XE8-poll-gets-no-backlog-beside-a-stream.md) | A poll gets no backlog beside a stream | fixed |
-| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | partly fixed |
+| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | fixed |
 | [XE10](XE10-host-that-misses-a-rotation-never-returns.md) | Host that misses a rotation never returns | fixed |
 | [XG1](XG1-fast-proposer-recloses-a-reserve.md) | One fast clock closed a reserve onto a fault 11 times | fixed |
 | [XG2](XG2-blind-proposer-recloses-a-reserve.md) | A proposer that had lost its meter had a reserve closed again | fixed |
@@ -838,7 +838,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [DP5](DP5-blank-desk-hides-what-the-table-forbids.md) | A desk that had lost its memory hid feeders after a change of the table | fixed |
 | [DP6](DP6-drawn-shifts-that-still-fail.md) | 16 of 10,000 drawn shifts shed too much, or showed too little | fixed |
 | [K2](K2-large-order-does-not-settle.md) | A very large order did not settle | open |
-| [K3](K3-two-clocks-ahead-lose-an-order.md) | Two clocks that are ahead from the start lose an order | partly fixed |
+| [K3](K3-two-clocks-ahead-lose-an-order.md) | Two clocks that are ahead from the start lose an order | fixed |
 | [K6](K6-gateway-with-no-meter-sees-no-sag.md) | A gateway with no frequency meter sees no sag | fixed |
 | [K7](K7-returning-mesh-fights-scada.md) | A returning mesh replaced each feeder that SCADA had closed | fixed |
 | [K9](K9-blocked-closes-pass-the-limit.md) | A thief whose dropped feeders stay open passes the limit | fixed |
@@ -1041,7 +1041,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [GA8](GA8-reserve-stays-open-after-a-close-by-hand.md) | After a close by hand, the next sag did not close a reserve | fixed |
 | [SU5](SU5-overloaded-mesh-lists-honest-suspects.md) | An overloaded mesh lists honest suspects | partly fixed |
 | [RG1](RG1-floods-spread-between-regions.md) | With 3,000 slow hosts, one region's floods set off the next one's | open |
-| [FW1](FW1-starved-hosts-give-followers-a-gap.md) | On starved hosts, followers are told of a gap where slots were closed late | open |
+| [FW1](FW1-starved-hosts-give-followers-a-gap.md) | On starved hosts, followers are told of a gap where slots were closed late | fixed |
 | [GA10](GA10-standby-says-that-a-transfer-may-go-on.md) | `open` and `close` exited with 0 on a standby's word, while an opposite command was on its way | fixed |
 | [GA11](GA11-restore-except-closes-that-feeder-first.md) | `restore --except` closed the feeder that it seemed to leave out | fixed |
 | [GA12](GA12-six-wrong-words-on-directives.md) | Six things that the commands said wrongly, or not at all | fixed |
@@ -1053,7 +1053,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LM1](LM1-a-delayer-buys-a-dropper-time.md) | A relay that delayed messages bought a dropper time | fixed |
 | [OC1](OC1-dead-host-reads-well-with-a-new-key.md) | A dead host read well when it got a new key | fixed |
 | [OC2](OC2-rejoined-host-counts-dead-voters.md) | A host that had been cut off counted dead voters in the spare | fixed |
-| [OC3](OC3-unused-slots-stay-catching-up.md) | Unused slots read `catching up` on hosts that had not pruned them | open |
+| [OC3](OC3-unused-slots-stay-catching-up.md) | Unused slots read `catching up` on hosts that had not pruned them | fixed |
 | [PK3](PK3-false-word-of-a-lost-link-helps-droppers.md) | Droppers that say that a link is lost cost rounds on long paths | open |
 | [PK4](PK4-returning-acting-host-opens-unasked.md) | An acting host that has just returned opens a slot without asking | open |
 | [PK5](PK5-return-of-dead-hubs-sets-off-floods.md) | The return of dead hubs sets off floods | open |
@@ -1066,6 +1066,128 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [GA17](GA17-close-is-done-before-a-repeated-trip-shows.md) | `close` exited with 0 while a slow device still queued a repeated trip | fixed |
 | [GA18](GA18-sound-feeders-fail-after-another-resume.md) | After another authority's resume, sound feeders read `failed to open` | fixed |
 | [HC1](HC1-hidden-claims-spoil-a-retry.md) | Hidden claims can spoil each retry of one proposer | open |
-| [GA19](GA19-order-sheds-one-feeder-too-many.md) | An order shed one feeder more than it needed | open |
+| [GA19](GA19-order-sheds-one-feeder-too-many.md) | An order shed one feeder more than it needed | fixed |
 | [MU2](MU2-repeat-waits-behind-many-gaps.md) | A repeated message waits behind the gaps of many sessions | open |
 | [FZ9](FZ9-two-finds-of-fresh-schedules.md) | A wrong receipt, and a failure that a follower never got | open |
+
+## Found in version 7, and in its fixes
+
+| | What happened | State |
+| --- | --- | --- |
+| [IC1](IC1-restart-reorders-waiting-proposals.md) | A restart saved waiting proposals in another order | fixed |
+| [IC2](IC2-later-manifest-makes-replies-whole.md) | After any manifest, one frozen relay made rounds miss | fixed |
+| [IC3](IC3-standby-is-told-no-outcome.md) | Followers on a standby with no vote got no tally | fixed |
+| [IC4](IC4-gather-had-its-own-quorum.md) | Needed voters behind slow links doubled a round's time | fixed |
+| [IC5](IC5-thin-spur-voter-is-told-late.md) | A voter on a thin spur learned a missed tally after four minutes | fixed |
+| [IC6](IC6-claims-keep-to-a-cut-region.md) | A rogue opener locked the honest one out of a cut region | fixed |
+| [IC6b](IC6b-rogue-takes-one-turn.md) | A rogue opener can take one turn across a cut region | open |
+| [IC7](IC7-outgoing-opener-loses-its-floods.md) | An outgoing opener lost most rounds while a handover waited | fixed |
+| [ID1](ID1-failed-close-frees-a-feeder.md) | A close by name that never left let a restore undo an order | fixed |
+| [ID2](ID2-hold-is-lost-with-a-change-of-authority.md) | A reserve that was open by name closed after a change of authority | fixed |
+| [ID3](ID3-returning-host-trips-a-closed-feeder.md) | A returning host tripped a feeder that a person had closed | fixed |
+| [ID4](ID4-order-opens-more-after-scada.md) | An order opened one more feeder after SCADA had taken over | fixed |
+| [ID5](ID5-spared-feeder-that-cannot-close.md) | Sparing a feeder that could not close shed one too many | fixed |
+| [ID6](ID6-restarted-host-misjudges-turns.md) | A host that had been down passed over the feeder that was off least | fixed |
+| [ID7](ID7-stuck-breaker-is-made-up-for-late.md) | A stuck breaker was made up for after 10 s, and not 3 | fixed |
+| [ID8](ID8-restore-opens-a-tie.md) | The restore after a sag opened the tie of a load transfer | fixed |
+| [ID9](ID9-reserve-at-rest-is-called-shed.md) | A reserve at rest was called shed after a sag | fixed |
+| [ID10](ID10-renamed-feeder-is-made-up-for.md) | An order made up for a renamed feeder that was still off | fixed |
+| [ID11](ID11-closed-feeders-fill-the-limit.md) | Feeders that were closed in a stand-down still filled the limit | fixed |
+| [ID12](ID12-resume-opens-a-reserve.md) | A resume opened a reserve | fixed |
+| [ID13](ID13-close-is-done-by-another-breakers-contact.md) | `qmesh close` exited with 0 on another breaker's contact | fixed |
+| [ID14](ID14-moved-dispatcher-closes-all-at-once.md) | A dispatcher on a new host closed 24 MW at once | fixed |
+| [ID15](ID15-restore-closes-under-the-signed-lockout.md) | A restore closed under the lockout that the signed table names | fixed |
+| [ID16](ID16-rotation-relieves-a-feeder-that-cannot-close.md) | A rotation relieved a feeder that could not close | fixed |
+| [ID17](ID17-stand-down-returns-after-a-lost-state.md) | A stand-down that two dispatchers had ended came back after a lost state | fixed |
+| [IF1](IF1-chunked-receive-refuses-the-agents-votes.md) | A waiting call in chunks had its agent's votes refused | fixed |
+| [IF2](IF2-two-receivers-starve-the-other-agents.md) | Two agents' waiting calls starved all others | fixed |
+| [IF3](IF3-dead-unit-behind-a-slow-converter.md) | A dead unit behind a slow converter kept a sound breaker from being read | open |
+| [IF4](IF4-crippling-rate-is-no-risky-change.md) | A rate that `plan` refuses was signed as no risky change | fixed |
+| [IF5](IF5-steady-retained-meter-was-dropped.md) | A retained meter with a steady value was dropped in a sag | fixed |
+| [IF6](IF6-close-onto-a-fault-is-called-no-move.md) | A close onto a fault was reported as no move | fixed |
+| [IF7](IF7-orders-is-silent-while-its-host-is-down.md) | `qmesh orders` was silent while its host was down | fixed |
+| [IF8](IF8-status-word-of-all-ones-was-never-read.md) | A status word of all ones was never read | fixed |
+| [IF10](IF10-thousands-point-makes-a-rate-of-64-bits.md) | `64.000` under bit/s was read as 64 | fixed |
+| [IF11](IF11-round-trip-is-read-as-one-way.md) | A round trip was read as a delay one way | fixed |
+| [IF13](IF13-sound-restore-logs-an-error.md) | A sound restore logged that it was held back | fixed |
+| [IF14](IF14-callers-deadline-is-called-a-restart.md) | A caller's own deadline was called a restart | fixed |
+| [IG1](IG1-level-put-back-by-hand-is-not-shed-again.md) | A level that was put back by hand was not shed when its sag returned | fixed |
+| [IG2](IG2-restore-of-another-authority-hides-a-sag.md) | A restore of an authority that the proposer does not obey hid a sag | fixed |
+| [IG3](IG3-feeder-closed-near-the-threshold-is-never-shed.md) | A feeder that was closed near the threshold was never shed again | fixed |
+| [IG4](IG4-page-ends-in-mid-sag-with-no-meter.md) | With no meter, the page for a reclosed feeder ended in mid-sag | fixed |
+| [IG5](IG5-fast-gateway-misses-a-shed-in-silence.md) | A gateway whose clock was hours fast missed a shed in silence | fixed |
+| [IG6](IG6-restart-after-fast-clocks-misses-a-shed.md) | A gateway that restarted after a spell of fast clocks missed a shed in silence | fixed |
+| [IG7](IG7-restore-closes-just-after-the-gateways-own-sag.md) | A restore closed a second after the gateway's own sag | fixed |
+| [IG8](IG8-clocks-set-back-close-a-reserve-twice.md) | Clocks that were set back closed a reserve twice in a sag | fixed |
+| [IG9](IG9-clocks-set-back-end-a-hold.md) | Clocks that were set back ended an operator's hold | fixed |
+| [IG10](IG10-clocks-set-back-hide-a-lockout.md) | Clocks that were set back made a restore forget a lockout | fixed |
+| [IG11](IG11-counted-reclose-keeps-the-permit.md) | A counted reclose just after a trip kept the permit | fixed |
+| [IG12](IG12-second-restore-ends-the-page.md) | The restore of a milder sag ended the page for a feeder that stayed off | fixed |
+| [IG13](IG13-proposer-with-a-reserve-never-orders-again.md) | A proposer whose only row closes a reserve never ordered a shed again | fixed |
+| [IG14](IG14-shed-by-hand-cuts-a-shed-short.md) | A shed by hand for as much cut a slow site's shed short | fixed |
+| [IG15](IG15-second-authoritys-shed-is-never-ordered-again.md) | An unfinished shed of a second authority was never ordered again | fixed |
+| [IG16](IG16-second-gateway-on-its-own-port-closed-too.md) | A second gateway with its own port on the device closed too | fixed |
+| [IH1](IH1-queued-manifest-gives-a-cheat-its-vote-back.md) | A queued manifest gave a proved cheat its vote back | fixed |
+| [IH2](IH2-follower-on-a-thin-spur.md) | A follower on a thin spur never got its backlog, and no error | fixed |
+| [IH3](IH3-saved-id-is-called-overtaken.md) | The repeat of a saved and pruned id was called `aborted` | fixed |
+| [IH4](IH4-voters-with-the-proof-hand-over-to-a-cheat.md) | Voters that held the proof handed over to a rotated cheat | fixed |
+| [IH5](IH5-archiver-on-a-thin-spur.md) | An archiver on a thin spur fell behind for good | fixed |
+| [IM1](IM1-restart-reorders-waiting-proposals.md) | A restart saved waiting proposals in another order | fixed |
+| [IM2](IM2-lost-refusal-lets-a-passed-proposal-through.md) | A lost refusal let a passed proposal through | fixed |
+| [IM3](IM3-first-missed-order-is-never-told.md) | An actuator that had seen no round told only of the newest missed order | fixed |
+| [IM4](IM4-returning-gateway-is-never-shed.md) | A gateway that returned in a lasting sag was never shed | fixed |
+| [IM5](IM5-missed-order-is-told-again.md) | The newest missed order was told again at each restart of the host | fixed |
+| [IM6](IM6-proposal-that-named-a-slot-is-saved-last.md) | A proposal that had named a slot was saved after a later one | fixed |
+| [IM7](IM7-ready-before-an-order-in-force.md) | `ready` came before an order in force | fixed |
+| [IM8](IM8-far-gateway-never-trips.md) | A gateway far from the voters never tripped, and nothing paged | fixed |
+| [IM9](IM9-gateway-on-a-thin-spur-never-trips.md) | A gateway behind thin lines never tripped, and nothing paged | fixed |
+| [IM10](IM10-moved-agents-passed-proposal-is-saved.md) | A passed proposal was saved at its agent's next host | fixed |
+| [IO1](IO1-revoking-a-confined-relay-stops-voting.md) | Revoking a confined relay stopped the voting, unrefused | fixed |
+| [IO2](IO2-suspects-says-that-a-needed-relay-cuts-nobody-off.md) | `qmesh suspects` said that a needed relay would cut nobody off | fixed |
+| [IO3](IO3-staged-command-sheds-what-it-excepts.md) | A newer `qmesh` shed the feeder that it was told to spare | fixed |
+| [IO4](IO4-propose-exits-0-with-no-answer.md) | `propose` exited with 0 beside a stuck breaker | fixed |
+| [IO6](IO6-rotation-piles-up-feeders.md) | A rotation opened one more feeder each turn, and closed none | fixed |
+| [IO8](IO8-refused-reports-call-leaves-no-event.md) | A refused `Reports` left no event | fixed |
+| [IO9](IO9-recaps-fill-the-slots.md) | Recaps filled half of the slots beside gateways of version 6 | fixed |
+| [IO10](IO10-staging-passed-a-breaker-that-is-not-shed.md) | Staging passed a breaker that would no longer be shed | fixed |
+| [IO11](IO11-order-runs-down-beside-old-gateways.md) | An order ran down to nothing beside gateways of version 6 | fixed |
+| [IR1](IR1-restart-reorders-waiting-proposals.md) | A restart saved waiting proposals in another order | fixed |
+| [IS1](IS1-polling-in-an-outage-stops-voting.md) | Agents that polled through an outage stopped all voting at their host | fixed |
+| [IS2](IS2-large-messages-take-a-host-past-its-memory.md) | Large messages took an ordinary host to 450 MiB | fixed |
+| [IS4](IS4-host-behind-a-thin-line-cannot-be-audited.md) | A host behind a thin line could not be audited | fixed |
+| [IS5](IS5-status-counts-a-part-of-the-overdue.md) | `status` counted a part of the overdue rounds | fixed |
+| [IV1](IV1-shortfall-beside-a-spared-feeder.md) | A spared feeder that was off read as a shortfall | fixed |
+| [IV2](IV2-stopped-suspect-cuts-nobody-off.md) | A stopped suspect was said to cut nobody off | fixed |
+| [IV3](IV3-opened-feeder-has-no-load.md) | A feeder that was open by name read 0 MW, with no time | fixed |
+| [IV4](IV4-silent-opened-feeder-reads-like-one-that-is-on.md) | A silent feeder that was open by name read like one that was on | fixed |
+| [IV5](IV5-outage-ends-though-the-feeder-is-held-open.md) | An outage ended at the restore, though its feeder was held open by name | fixed |
+| [IV6](IV6-stuck-breaker-reads-on-after-open.md) | A breaker that stuck under `qmesh open` read as on | fixed |
+| [IV8](IV8-silent-feeder-reads-closing.md) | A silent feeder read "closing" in a stand-down | fixed |
+| [KN1](KN1-late-tally-voids-a-true-shed.md) | A late tally under a slow clock voided a true shed | fixed |
+| [KN2](KN2-resume-from-fast-clocks-ends-a-later-stand-down.md) | A resume from fast clocks ended a later stand-down at a reader with no state | fixed |
+| [KN3](KN3-restore-from-fast-clocks-stops-a-true-shed.md) | A restore from fast clocks stopped every true shed | fixed |
+| [KN4](KN4-close-is-done-before-a-slow-trip-shows.md) | `close` exited with 0 though an earlier trip had never shown | fixed |
+| [KN5](KN5-host-hides-an-old-stand-down.md) | A compromised host could hide an old stand-down from its gateway | fixed |
+| [KN11](KN11-slewed-clock-hides-steps.md) | A clock that was slewed hid steps from a desk, and a resume from a gateway | fixed |
+| [KN13](KN13-fence-stops-large-motions-on-a-detour.md) | One dead relay stopped large motions in a large mesh | fixed |
+| [KN13b](KN13b-fence-slows-closers-and-floods.md) | The fence slows large motions that no tree carries | open |
+| [KN17](KN17-one-dead-proposer-ends-the-repeats.md) | One dead proposer ended the repeats of a shed | fixed |
+| [KN20](KN20-voters-never-told-of-saved-rounds.md) | A busy voter was not told of the last rounds of a run | fixed |
+| [KN23](KN23-freshly-dated-id-is-refused.md) | An id that was dated as its host started was refused at every try | fixed |
+| [KN27](KN27-forced-handover-with-a-rotated-cheat-saves-nothing.md) | A forced handover that seated a rotated cheat was published, and saved no round | fixed |
+| [LG2](LG2-level-is-restored-in-another-questions-sag.md) | A level was put back in a sag of another question | fixed |
+| [LG3](LG3-lowering-behind-a-hung-disk-stops-a-shed.md) | A lowering that waited for a hung disk stopped a level's sheds | fixed |
+| [LG4](LG4-hung-disk-kept-a-gateway-from-its-broker.md) | A hung disk kept a gateway from its broker | fixed |
+| [LG5](LG5-shed-lowers-a-level-above-its-top.md) | A shed lowered a level from 120 to 30 | fixed |
+| [LG6](LG6-far-agent-that-reads-orders-never-gets-a-slot.md) | A far agent that read orders never got a slot | fixed |
+| [LG8](LG8-dead-outstation-held-up-its-neighbour.md) | A dead DNP3 outstation held up its neighbour's trip | open |
+| [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |
+| [OP1](OP1-order-is-forgotten-beyond-its-copies.md) | The order of proposals is forgotten where no copy of it is left | open |
+| [RV1](RV1-close-vote-is-never-won.md) | A close vote beside a silent agent could never be won | fixed |
+| [RV5](RV5-closers-start-among-open-rounds.md) | Busy hosts with punctual timers start closers among open rounds | open |
+| [RV20](RV20-second-resume-ends-a-new-order.md) | A second resume ended the order that had followed the first | fixed |
+| [RV21](RV21-second-try-of-a-passed-proposal-is-saved.md) | Of two tries of a passed proposal, the second was saved | fixed |
+| [RV22](RV22-urgent-shed-is-undone-by-an-earlier-restore.md) | An urgent shed was followed by the restore that it had passed | fixed |
+| [RV23](RV23-conviction-and-a-reboot-stop-voting.md) | A conviction and a reboot stopped all rounds while a handover waited | fixed |
+| [RV24](RV24-rotated-culprit-is-awaited-as-a-referee.md) | A voter that was convicted under its next key was still awaited as a referee | fixed |
+| [RV26](RV26-dead-closer-fills-the-limit-unnamed.md) | A dead closer's feeders filled the limit, and nothing named it | fixed |
