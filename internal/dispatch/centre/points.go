@@ -61,6 +61,9 @@ func show(set func(dnp3.Point, float64), v *qmeshv1.SheddingView, status *qmeshv
 			} else if silent {
 				mw = math.NaN()
 			}
+			if state == qmeshv1.FeederView_STATE_SPARED && f.GetWhy() != "" { // No gateway says where it stands.
+				position, mw = math.NaN(), math.NaN()
+			}
 			set(binary(at), ifSure(v, position))
 			set(binary(at+1), oneIf(failed || silent || f.GetTooLong()))
 			set(analog(at), ifSure(v, code))

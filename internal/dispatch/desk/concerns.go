@@ -164,7 +164,7 @@ func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 // silentClosers names those of some feeders.
 func (p *planner) silentClosers(feeders []*feeder) (gateways []string) {
 	for _, f := range feeders {
-		if closer := p.Table.Gateways(f.at)[0]; p.silent(p.reports[closer], p.now) && !slices.Contains(gateways, closer) {
+		if closer := p.Table.Gateways(f.at)[0]; p.silent(p.closerOf(f.at), p.now) && !slices.Contains(gateways, closer) {
 			gateways = append(gateways, closer)
 		}
 	}
@@ -184,7 +184,7 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
 	if p.live(p.now) && !p.halted(p.now) {
 		lines = append(lines, cannotClose(where(p.feeders, func(f *feeder) bool {
-			return f.state == off && !f.opened && p.Table.Lists(f.at) && (p.due(f) || f.spared)
+			return f.state == off && !f.opened && p.Table.Lists(f.at) && (p.due(f) || f.spared || f.stranded)
 		}))...)
 	}
 	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })

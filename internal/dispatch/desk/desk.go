@@ -73,7 +73,9 @@ type Desk struct {
 	// recent holds the newest steps that the table allows, by rising slot.
 	recent  []*step.Motion
 	reports map[string]*heard
-	shares  map[int]*shares
+	// closers and twins hold, by feeder, the last report of its first gateway as its closer, and as its standby. Two processes may run as one agent.
+	closers, twins map[int]*heard
+	shares         map[int]*shares
 	// carried holds the slot of the last step with a word on each feeder.
 	carried map[int]uint64
 	// newest is the slot of the last step that the table allows.
@@ -121,7 +123,7 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 	memory.Standing.Notes = step.NotesIn(memory.Standing.ID)
 	return &Desk{
 		Memory: memory, Table: table, Dispatchers: dispatchers, ledger: step.Ledger{Board: memory.Board}, PastRead: upgraded,
-		reports: map[string]*heard{}, told: map[string]told{}, shares: map[int]*shares{}, carried: map[int]uint64{}, started: now,
+		reports: map[string]*heard{}, told: map[string]told{}, closers: map[int]*heard{}, twins: map[int]*heard{}, shares: map[int]*shares{}, carried: map[int]uint64{}, started: now,
 	}
 }
 

@@ -64,6 +64,8 @@ type feeder struct {
 	opened, unmoved bool
 	// overruled is set if a person has closed it since the order began, and cameBack if it has opened again on the last close.
 	overruled, cameBack bool
+	// stranded is set if it is off, and has lost its permit. Somebody may have been at it.
+	stranded bool
 	// inStep is set if the standing step names it.
 	inStep bool
 }
@@ -196,7 +198,7 @@ func (f *feeder) judge(s sight, o *report.Order, drill bool) {
 	switch t := f.turn; {
 	case t.isOff() && t.wanted():
 		f.state = off
-		if f.opened || !s.Permit && s.closer && s.sent.Sub(t.Off) > closeTakes {
+		if f.stranded = !s.Permit && s.closer && s.sent.Sub(t.Off) > closeTakes; f.opened || f.stranded {
 			f.why = f.bar
 		}
 	case t.isOff():
@@ -233,6 +235,8 @@ func (f *feeder) unfit(s sight, drill bool) string {
 		return "its lockout would keep it from closing again"
 	case f.opened:
 		return "it has been opened by name, and its gateway has yet to sign that it is closed"
+	case s.Mover != nil && (s.Mover.By == report.BySag || s.Mover.By == report.ByOperator):
+		return "it is a reserve that a shed has closed"
 	case s.OtherShed:
 		return "an operator's shed would keep it from closing again"
 	case !s.closer:
@@ -249,10 +253,10 @@ func (f *feeder) unfit(s sight, drill bool) string {
 
 func (d *Desk) whySilent(at int, now time.Time) string {
 	gateway := d.Table.Gateways(at)[0]
-	if d.silent(d.reports[gateway], now) {
+	if d.silent(d.closerOf(at), now) {
 		return fmt.Sprintf("gateway %s does not report", gateway)
 	}
-	if d.reports[gateway].differs != "" {
+	if d.closerOf(at).differs != "" {
 		return fmt.Sprintf("gateway %s cannot read its position, and its file differs from the table", gateway)
 	}
 	return fmt.Sprintf("gateway %s cannot read its position", gateway)

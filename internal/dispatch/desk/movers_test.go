@@ -2,6 +2,7 @@ package desk_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -199,4 +201,55 @@ func TestHostWhoseClockIsSlewedTakesTheStepsThatItHadPassedOver(t *testing.T) {
 	}
 	w.desks[1], w.astray = w.astray, nil
 	w.wantView(1, 0, 0)
+}
+
+func TestOlderReadingOfAStandbyOfTheSameAgentEndsNoTurn(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	lagging := &report.Report{Sent: w.now, Signs: true, Steps: map[string]uint64{"north": w.saved[0].Slot}, Boards: w.boardOf(w.gateways[0])}
+	for _, b := range w.breakers[:perGateway] {
+		lagging.Breakers = append(lagging.Breakers, report.Breaker{Name: b.Name, Position: report.Closed, Standby: true})
+	}
+	w.tell(func(d *desk.Desk, now time.Time) { d.Reported("g0", lagging, now) })
+	w.run(time.Minute, w.within(10, 10))
+	w.wantView(0, 10, 10)
+	w.order(0, 0, 0)
+	if w.wantOff(""); len(w.desks[0].Ended) != 1 {
+		t.Errorf("the outages are %v", w.desks[0].Ended)
+	}
+}
+
+func TestShedFeederThatHasLostItsPermitNeedsAttentionAtOnce(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.run(5 * time.Second)
+	w.breakers[0].Permit = false
+	w.report()
+	w.wantView(0, 10, 10, "cannot be closed by the order")
+}
+
+func TestOrderPassesOverAReserveThatASagHasClosed(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.breakers[0].Mover = &report.Mover{By: report.BySag, To: report.Closed}
+	w.report()
+	w.order(0, 20, 0)
+	w.run(time.Minute)
+	w.wantOff("f1")
+}
+
+func TestBlankDeskCountsAShedFeederThatHasSinceLeftTheTable(t *testing.T) {
+	for _, lasts := range []time.Duration{time.Minute, 2 * time.Hour} { // The step that opened it is read, or is too old.
+		w := newWorld(t, 100, tens(4)...)
+		w.order(0, 10, 0)
+		before := w.body
+		w.tableBefore, w.body.Feeders = step.NewTable(&before, "north"), slices.Clone(w.body.Feeders)
+		w.body.Feeders[0].Retired, w.desks[1] = true, nil
+		w.publish()
+		w.run(lasts)
+		w.start(0, desk.Memory{})
+		w.report()
+		w.order(0, 10, 0)
+		w.run(time.Minute, w.within(10, 10))
+		w.wantView(0, 10, 10, "f0 has left the table")
+	}
 }

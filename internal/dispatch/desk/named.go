@@ -64,7 +64,7 @@ func (d *Desk) believed(from string, words []*step.Word) []*step.Word {
 func (d *Desk) switched(given *step.Directive, r *qmeshv1.DirectResponse, now time.Time) (final bool) {
 	at, wants := given.Feeders[0], map[step.Verb]report.Position{step.Open: report.Open, step.Close: report.Closed}[given.Do]
 	gateway := d.Table.Gateways(at)[0]
-	h := d.reports[gateway]
+	h := d.closerOf(at)
 	if h == nil || h.breakers[at] == nil || h.breakers[at].PartIn(d.Table.Authority, given.Slot) == nil {
 		r.Unconfirmed, r.Notes = []string{gateway}, []string{"nothing says where the breaker stands. Look at it in SCADA"}
 		if h != nil && h.breakers[at] != nil && h.breakers[at].Order != nil && d.told[gateway].boards[d.Table.Authority].Stored >= given.Slot {
@@ -116,7 +116,7 @@ func (p *planner) showOpened() {
 			continue
 		}
 		var before *float64
-		if h := p.reports[p.Table.Gateways(f.at)[0]]; h != nil && h.breakers[f.at] != nil {
+		if h := p.closerOf(f.at); h != nil && h.breakers[f.at] != nil {
 			if o := h.breakers[f.at].Order; o != nil && o.Wants == report.Open && strings.HasPrefix(o.ID, step.DirectiveIDPrefix) {
 				before = o.MWBefore
 			}

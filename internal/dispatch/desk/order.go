@@ -95,7 +95,7 @@ func (d *Desk) Plan(dispatcher string, r *qmeshv1.OrderRequest, now time.Time) (
 // worthATry reports whether nothing is known against a feeder on which no gateway reports.
 func (p *planner) worthATry(f *feeder) bool {
 	gateway := p.Table.Gateways(f.at)[0]
-	if h := p.reports[gateway]; h != nil && h.breakers[f.at] != nil {
+	if h := p.closerOf(f.at); h != nil && h.breakers[f.at] != nil {
 		last := h.breakers[f.at]
 		return f.state == silent && last.Position != report.Open && f.unfit(sight{h, last, true}, false) == ""
 	}

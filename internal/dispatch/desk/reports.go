@@ -2,6 +2,7 @@ package desk
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ const (
 
 // heard is what a gateway has last said of the feeders that are its own.
 type heard struct {
+	from string
 	// at is when the report came, and sent when it left by the gateway's clock.
 	at, sent         time.Time
 	step             uint64
@@ -80,7 +82,7 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		return
 	}
 	h := &heard{
-		at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly, sheds: r.Sheds,
+		from: from, at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly, sheds: r.Sheds,
 		differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
 	}
 	h.elder, h.counted = !r.Signs, bounded(r.Counted[d.Table.Authority])
@@ -99,14 +101,44 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 			b.Why, b.CannotClose, b.NeedsNewOrder, h.breakers[at] = clip(b.Why), clip(b.CannotClose), clip(b.NeedsNewOrder), &b
 		}
 	}
-	d.reports[from], d.Watches[from] = h, r.WatchOnly
+	d.keep(h, own)
 	d.observe(own, now)
 }
 
-// unlisted returns the feeders that have left the table while they were off, and have not been seen to close.
+// keep files a report. That of a standby which runs as the closer's agent may be older than the closer's last, and must not pass for that.
+func (d *Desk) keep(h *heard, own []int) {
+	var closes, standsBy bool
+	for _, at := range own {
+		switch b := h.breakers[at]; {
+		case d.Table.Gateways(at)[0] != h.from:
+		case b != nil && b.Standby:
+			d.twins[at], standsBy = h, true
+		case b != nil:
+			d.closers[at], closes = h, true
+		case !slices.ContainsFunc(slices.Collect(maps.Values(h.breakers)), func(b *report.Breaker) bool { return b.Standby }):
+			d.closers[at] = h
+		}
+	}
+	if closes || !standsBy || d.silent(d.reports[h.from], h.at) {
+		d.reports[h.from], d.Watches[h.from] = h, h.watchOnly
+	}
+}
+
+// closerOf returns the last report of the process that closes a feeder, or nil.
+func (d *Desk) closerOf(at int) *heard {
+	first := d.Table.Gateways(at)[0]
+	if h := d.closers[at]; h != nil && h.from == first {
+		return h
+	} else if twin := d.twins[at]; twin != nil && twin.from == first {
+		return nil
+	}
+	return d.reports[first]
+}
+
+// unlisted returns the feeders that have left the table while they may have been off, and have not been seen to close.
 func (d *Desk) unlisted() (feeders []int) {
 	for at, t := range d.Turns {
-		if t.isOff() && !d.Table.Lists(at) && d.Table.Feeder(at) != nil && d.Standing.Began().Sub(t.Tripped) <= sameEmergency {
+		if (t.isOff() || t.undecided()) && !d.Table.Lists(at) && d.Table.Feeder(at) != nil && d.Standing.Began().Sub(t.Tripped) <= sameEmergency {
 			feeders = append(feeders, at)
 		}
 	}
@@ -120,7 +152,7 @@ func (d *Desk) Unheard(now time.Time) bool {
 }
 
 func (d *Desk) unheard(at int, now time.Time) bool {
-	return d.listening(now) && d.reports[d.Table.Gateways(at)[0]] == nil
+	return d.listening(now) && d.closerOf(at) == nil
 }
 
 // resuming reports whether gateways have yet to answer the first step after a stall.
@@ -166,8 +198,12 @@ type sight struct {
 }
 
 func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
-	for i, gateway := range d.Table.Gateways(at) {
-		if h := d.reports[gateway]; !d.silent(h, now) {
+	reports := []*heard{d.closerOf(at), d.twins[at]}
+	for _, gateway := range d.Table.Gateways(at)[1:] {
+		reports = append(reports, d.reports[gateway])
+	}
+	for i, h := range reports {
+		if !d.silent(h, now) {
 			if b := h.breakers[at]; b != nil && (b.Position == report.Open || b.Position == report.Closed) {
 				trulyOpen := seen && s.watchOnly && !h.watchOnly && b.Position == report.Open
 				// The first may have died since it spoke.
@@ -182,7 +218,7 @@ func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
 
 // lastSeenOpen goes by the last word of a feeder's closer, however old that is.
 func (d *Desk) lastSeenOpen(at int) bool {
-	h := d.reports[d.Table.Gateways(at)[0]]
+	h := d.closerOf(at)
 	if h == nil || h.breakers[at] == nil {
 		return false
 	}
@@ -288,7 +324,7 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 		t.Failed = cmp.Or(t.Failed, openedByOthers)
 		t.Held = t.wanted() || t.Held && !s.knows(t.Changed, t)
 	case (s.Standby || !s.closer) && !s.Permit: // Only its closer knows whether the trip has left.
-	case s.OpenedBy("") && !s.Permit:
+	case s.OpenedBy("") && !s.Permit && d.Table.Lists(at): // A new name has no mover.
 		t.Failed = cmp.Or(t.Failed, openedUnseen)
 		t.Held = t.wanted() || t.Held && !s.knows(t.Changed, t)
 	case !justEnded, s.Permit && !t.bounced:

@@ -90,10 +90,13 @@ func (d *Desk) surveyAfter(directives []*step.Directive, now time.Time) []*feede
 }
 
 // showSpared has the spared feeders that are on read so, whatever their last turn was. So too an exempt one, which need not be wired.
+// That keeps the reason why its position is unknown.
 func (p *planner) showSpared() {
 	for _, f := range p.feeders {
-		if f.spared && (f.state == on || f.state == failedToOpen || f.state == silent && !f.missed()) {
+		if f.spared && (f.state == on || f.state == failedToOpen) {
 			f.state, f.why = spared, ""
+		} else if f.spared && f.state == silent && !f.missed() {
+			f.state = spared
 		}
 	}
 }

@@ -120,7 +120,7 @@ func TestExemptFeederThatIsNotWiredReadsAsSparedAndTakesNoClose(t *testing.T) {
 	w.gateways[0].lie = func(r *report.Report) { r.Breakers = r.Breakers[:1] }
 	w.spare(0, &qmeshv1.OrderRequest{Except: []string{"f1"}})
 	w.run(2 * time.Minute)
-	if f := w.view(0).GetFeeders(); f[len(f)-1].GetState() != qmeshv1.FeederView_STATE_SPARED {
+	if f := w.view(0).GetFeeders(); f[len(f)-1].GetState() != qmeshv1.FeederView_STATE_SPARED || f[len(f)-1].GetWhy() == "" {
 		t.Errorf("it reads %v", f)
 	}
 	w.wantByName(closeIt, 1, false, "no command that closes")

@@ -57,9 +57,11 @@ func (d *Desk) Acknowledge(feeders []string, now time.Time) error {
 			continue
 		}
 		d.Acknowledged[at] = true
-		if _, seen := d.sight(at, now); !seen && t.isOff() {
+		if _, seen := d.sight(at, now); seen {
+			continue
+		}
+		if t.Held = false; t.isOff() {
 			d.end(at, time.Time{}, now)
-			t.Held = false
 		}
 	}
 	return nil

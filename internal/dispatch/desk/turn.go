@@ -135,7 +135,7 @@ func (d *Desk) followStanding(now time.Time) {
 		case releasedUnawares && (last.Changed < m.Slot || !last.isOff()): // To keep a feeder takes back no release.
 		case last.isOff():
 			last.Owed, last.Released = last.Released, time.Time{}
-		case d.Table.MayOpen(&step.Order{}, at) == nil, d.unseen(at, now): // The step that opened it is not known here.
+		case d.Table.MayOpen(&step.Order{}, at) == nil, d.unseen(at, now), d.Table.Feeder(at) != nil && !d.Table.Lists(at) && last.Off.IsZero() && !d.Acknowledged[at]: // The step that opened it is not known here.
 			earlier := d.book(at, m.Opened, m.Order.Rotation())
 			d.Turns[at] = &Turn{Slot: last.Slot, Changed: m.Slot, Tripped: m.Began(), Held: true, Load: d.load(at, nil), Stuck: last.Stuck, learned: now}
 			d.Turns[at].Earlier, d.Turns[at].guessed = earlier, true

@@ -138,10 +138,13 @@ type Breaker struct {
 // Hand is who has moved a breaker. It is empty if that may have been the mesh, or anybody else.
 type Hand string
 
-// ByOther is no command of the mesh, and ByName a person's for this one breaker. Gateways also name "sag", "operator", "restore" and "step".
+// BySag is gateways' shed, and ByOperator the same by hand. ByName is a person's command for this one breaker, and ByOther none of the mesh.
+// Gateways also name "restore" and "step".
 const (
-	ByName  Hand = "name"
-	ByOther Hand = "other"
+	BySag      Hand = "sag"
+	ByOperator Hand = "operator"
+	ByName     Hand = "name"
+	ByOther    Hand = "other"
 )
 
 // Mover is who has put a breaker where it was last seen, and by when.

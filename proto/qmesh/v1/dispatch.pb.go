@@ -99,7 +99,7 @@ const (
 	FeederView_STATE_SILENT FeederView_State = 7
 	// It is open, and not by an order.
 	FeederView_STATE_OUT FeederView_State = 8
-	// It is on, and a dispatcher has had all orders spare it.
+	// A dispatcher has had all orders spare it. It is on, unless why says that no gateway reports on it.
 	FeederView_STATE_SPARED FeederView_State = 9
 	// A dispatcher has opened it by name, and it reads open.
 	FeederView_STATE_OPENED FeederView_State = 10
