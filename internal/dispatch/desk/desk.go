@@ -92,6 +92,10 @@ type Desk struct {
 	// aheadSince is when the standing step was first seen to be dated ahead, and passedOver when a new one last was.
 	aheadSince, passedOver time.Time
 	early                  early
+	// leap is the last gap between two looks at the clock that may have been no time at all.
+	leap struct{ from, to time.Time }
+	// forgotten is the last step that was dropped as dated ahead.
+	forgotten poll
 }
 
 type poll struct {
@@ -232,6 +236,9 @@ func (d *Desk) ahead(now time.Time) bool { return d.Standing.Opened.Sub(now) > f
 
 // heedClock lets an order lapse that has been dated ahead for that long, or it would come back with its date.
 func (d *Desk) heedClock(now time.Time) {
+	if last := d.early.looked; !last.IsZero() && now.Round(0).Sub(last) > touchLost {
+		d.leap.from, d.leap.to = last, now
+	}
 	d.early.heed(now)
 	if slot := d.hiddenStep(); slot > 0 && !d.live(now) && now.Sub(d.early.retries[slot].opened) >= step.Lapse {
 		d.early.retry(slot, now)
@@ -263,6 +270,7 @@ func (d *Desk) hiddenStep() uint64 {
 
 // forgetFuture drops what was saved while all clocks ran ahead, and would outrank every true step. Its order lapses.
 func (d *Desk) forgetFuture(now time.Time) {
+	d.forgotten = poll{d.Standing.Slot, d.Standing.Opened}
 	d.ledger, d.polls, d.Standing.Round, d.Standing.Since, d.newest = step.Ledger{Board: d.Board}, nil, step.Round{}, 0, 0
 	clear(d.carried)
 	clear(d.shares)
@@ -272,6 +280,16 @@ func (d *Desk) forgetFuture(now time.Time) {
 			delete(d.Turns, at)
 		}
 	}
+}
+
+// after returns the slot of the newest step that this desk knows. Voters drop no step that was only a little ahead,
+// and hold every other that does not claim to know it.
+func (d *Desk) after(now time.Time) uint64 {
+	after := max(d.Standing.Slot, d.ledger.Newest().Slot)
+	if d.held && now.Sub(d.forgotten.at).Abs() < step.Lapse {
+		return max(after, d.forgotten.slot)
+	}
+	return after
 }
 
 // live reports whether the standing order has been renewed in time.

@@ -158,6 +158,8 @@ func (f *feeder) heldByName() bool { return f.opened && !f.turn.wanted() }
 // barOf says why an order that began at some time could not close a feeder. A gateway of an earlier release gives no reason of its own.
 func (d *Desk) barOf(f *feeder, s sight, began, now time.Time) string {
 	switch {
+	case !d.Table.Lists(f.at):
+		return "it has left the table"
 	case f.opened:
 		return "it is open by name, until `qmesh close`"
 	case d.Board.Halts(began, now):

@@ -253,3 +253,22 @@ func TestBlankDeskCountsAShedFeederThatHasSinceLeftTheTable(t *testing.T) {
 		w.wantView(0, 10, 10, "f0 has left the table")
 	}
 }
+
+func TestSparedFeederThatHasLeftTheTableIsNotMadeUpFor(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.spare(0, &qmeshv1.OrderRequest{Except: []string{"f0"}})
+	w.body.Feeders[0].Retired = true
+	w.publish()
+	w.run(time.Minute, w.within(10, 10))
+}
+
+func TestBlankDeskCountsAFeederWhoseGatewayHadSeenItsTripShow(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	mover := &report.Mover{By: report.ByStep, To: report.Open, At: w.now}
+	w.gateways[0].lie = func(r *report.Report) { r.Breakers[0].Position, r.Breakers[0].Mover = report.Unknown, mover }
+	w.desks[1] = nil
+	w.start(0, desk.Memory{})
+	w.run(3*time.Minute, w.within(10, 10))
+}

@@ -79,6 +79,9 @@ func (d *Desk) Plan(dispatcher string, r *qmeshv1.OrderRequest, now time.Time) (
 	if err := d.outdated(); err != nil && p.order.KW > 0 {
 		return nil, nil, err
 	}
+	if early := d.Standing.Began().Sub(now); early > 0 && !d.ahead(now) { // This order would count as the earlier, and be passed over.
+		return nil, nil, fmt.Errorf("nothing is ordered, since the last order is dated ahead of this host's clock. Try again in %v", early.Truncate(time.Second)+time.Second)
+	}
 	if d.down() && p.order.KW == 0 {
 		return nil, nil, errors.New("nothing is closed: " + d.stillDown())
 	}

@@ -89,9 +89,9 @@ func (p *planner) gone() (feeders []*feeder) {
 	return feeders
 }
 
-// abandoned returns those of them that count. One may never be seen again, so it counts under later orders only while it reads open.
+// abandoned returns those of them that count. One may never be seen again, so it counts under a later order only if that has seen it open.
 func (p *planner) abandoned() []*feeder {
-	return where(p.gone(), func(f *feeder) bool { return f.seen || !p.inherited(f) })
+	return where(p.gone(), func(f *feeder) bool { return f.seen || !p.inherited(f) || f.turn.lastOpen.After(p.began) })
 }
 
 func (p *planner) tripsLeftKW() int64 { return int64(p.Table.TripsLeft(p.rights, &p.ledger, p.now)) }
@@ -214,7 +214,7 @@ func (p *planner) next() moves {
 
 // step keeps off all that is wanted and not let go.
 func (p *planner) step(m moves) *step.Step {
-	s := &step.Step{Order: p.order, After: max(p.Standing.Slot, p.ledger.Newest().Slot), Notes: step.Notes{Drill: p.asDrill}}
+	s := &step.Step{Order: p.order, After: p.after(p.now), Notes: step.Notes{Drill: p.asDrill}}
 	for _, f := range p.feeders {
 		if slices.Contains(m.open, f) {
 			s.Open = append(s.Open, f.at)

@@ -95,8 +95,11 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		h.refused = clip(r.Refused)
 	}
 	for _, at := range own {
-		name, renamed := d.Table.Feeder(at).Name, d.Table.Feeder(d.Table.Successor(at)).Name
-		if i := slices.IndexFunc(r.Breakers, func(b report.Breaker) bool { return b.Name == name || b.Name == renamed }); i >= 0 {
+		rows := d.Table.Namesakes(at)
+		isIt := func(b report.Breaker) bool {
+			return slices.ContainsFunc(rows, func(row int) bool { return d.Table.Feeder(row).Name == b.Name })
+		}
+		if i := slices.IndexFunc(r.Breakers, isIt); i >= 0 {
 			b := r.Breakers[i]
 			b.Why, b.CannotClose, b.NeedsNewOrder, h.breakers[at] = clip(b.Why), clip(b.CannotClose), clip(b.NeedsNewOrder), &b
 		}
@@ -265,6 +268,7 @@ func (d *Desk) observe(feeders []int, now time.Time) {
 	for _, at := range feeders {
 		s, seen := d.sight(at, now)
 		if !seen {
+			d.recallTrip(at)
 			continue
 		}
 		if d.noteTripByName(at, s); s.Position == report.Open {
@@ -272,6 +276,17 @@ func (d *Desk) observe(feeders []int, now time.Time) {
 		} else {
 			d.seenClosed(at, s, now)
 		}
+	}
+}
+
+// recallTrip takes a gateway's word that a trip had shown, though it cannot read the breaker now.
+func (d *Desk) recallTrip(at int) {
+	h, t := d.closerOf(at), d.turn(at)
+	if h == nil || h.breakers[at] == nil || !t.wanted() || !t.undecided() {
+		return
+	}
+	if b := h.breakers[at]; b.Position == report.Unknown && b.OpenedBy(report.ByStep) && !b.Mover.At.Before(t.Tripped) && !b.Mover.At.After(h.sent) {
+		t.Off, t.WatchOnly = b.Mover.At, h.watchOnly
 	}
 }
 

@@ -52,6 +52,9 @@ func (p *planner) descending() bool {
 // delaysStage reports whether a feeder's load may still come back, or has done so within the order's pause.
 func (p *planner) delaysStage(f *feeder) bool {
 	t, back := f.turn, f.turn.over()
+	if t.ended.Sub(t.On) < confirmWithin { // Its gateway's clock may be slow.
+		back = latest(back, t.ended)
+	}
 	if t.isOff() && !f.seen && !t.Withdrawn {
 		back = t.Expires
 	}
@@ -60,7 +63,8 @@ func (p *planner) delaysStage(f *feeder) bool {
 }
 
 func (p *planner) inPause(since time.Time) bool {
-	return p.now.Sub(since).Abs() < time.Duration(p.order.StageSeconds)*time.Second
+	pause, passed := time.Duration(p.order.StageSeconds)*time.Second, p.now.Sub(since)
+	return passed.Abs() < pause || since.Before(p.leap.to) && (passed-p.leap.to.Sub(p.leap.from)).Abs() < pause
 }
 
 // wasStage reports whether a step has released a feeder within the order's pause. This host may never have seen that one off.

@@ -46,10 +46,26 @@ func TestRenamedFeederCountsUntilItIsSeenClosedUnderItsNewName(t *testing.T) {
 	w.breakers[0].Order, w.breakers[0].Permit, w.body.Feeders = nil, false, append(w.body.Feeders, renamed)
 	w.publish()
 	w.run(time.Minute, w.within(10, 10))
+	renamed.Name, w.body.Feeders[4].Retired = "f10", true // Its gateway's file lags.
+	w.body.Feeders = append(w.body.Feeders, renamed)
+	w.publish()
+	w.order(0, 10, 0)
+	w.run(time.Minute, w.within(10, 10))
 	w.byHand(0, report.Closed)
 	w.run(5 * time.Second)
 	w.wantOff("f1")
-	w.wantView(0, 10, 10)
+	w.wantView(0, 10, 10, "silent: f10")
+}
+
+func TestFeederThatHasLeftTheTableCountsForAnOrderThatHasSeenItOpen(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.body.Feeders[0].Retired = true
+	w.publish()
+	w.order(0, 10, 0)
+	w.run(time.Minute)
+	w.gateways[0].cut = true
+	w.run(time.Minute, w.within(10, 10))
 }
 
 // moveDispatcher gives d0 another host, and starts it there with nothing.

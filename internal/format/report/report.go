@@ -138,9 +138,10 @@ type Breaker struct {
 // Hand is who has moved a breaker. It is empty if that may have been the mesh, or anybody else.
 type Hand string
 
-// BySag is gateways' shed, and ByOperator the same by hand. ByName is a person's command for this one breaker, and ByOther none of the mesh.
-// Gateways also name "restore" and "step".
+// BySag is gateways' shed, and ByOperator the same by hand. ByStep is a dispatcher's order, ByName a person's command for this one breaker,
+// and ByOther none of the mesh. Gateways also name "restore".
 const (
+	ByStep     Hand = "step"
 	BySag      Hand = "sag"
 	ByOperator Hand = "operator"
 	ByName     Hand = "name"

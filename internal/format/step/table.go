@@ -74,20 +74,30 @@ func (t *Table) Find(name string) (at int, found bool) {
 	return at, found
 }
 
-// Successor returns the position of the row that has a retired one's contact under a new name. For any other row it returns its own.
-func (t *Table) Successor(at int) int {
+// Namesakes returns a retired row and all others that have its contact, since it may have been renamed. Any other row has only itself.
+func (t *Table) Namesakes(at int) (rows []int) {
 	was := t.Feeder(at)
 	if was == nil || !was.Retired || was.Point("position") == "" {
-		return at
+		return []int{at}
 	}
-	renamed := slices.IndexFunc(t.body.Feeders, func(f manifest.Feeder) bool {
+	for other := range t.body.Feeders {
+		f := t.Feeder(other)
 		differs := func(key string) bool { return f.Point(key) != was.Point(key) }
-		return !f.Retired && f.Gateways[0] == was.Gateways[0] && !slices.ContainsFunc([]string{"protocol", "address", "unit", "outstation", "position"}, differs)
-	})
-	if renamed < 0 {
-		return at
+		if f.Gateways[0] == was.Gateways[0] && !slices.ContainsFunc([]string{"protocol", "address", "unit", "outstation", "position"}, differs) {
+			rows = append(rows, other)
+		}
 	}
-	return renamed
+	return rows
+}
+
+// Successor returns the one of those that is not retired, or else the row itself.
+func (t *Table) Successor(at int) int {
+	for _, other := range t.Namesakes(at) {
+		if other != at && !t.Feeder(other).Retired {
+			return other
+		}
+	}
+	return at
 }
 
 // Gateways names the agents that switch a feeder: its closer, and then the standbys.

@@ -1,0 +1,57 @@
+package desk_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+func TestNoWrongClockCutsThePauseBetweenTwoStagesShort(t *testing.T) {
+	for _, allJump := range []bool{true, false} {
+		w := newWorld(t, 100, tens(4)...)
+		w.order(0, 20, 0)
+		w.run(time.Minute)
+		w.breakers[0].unguarded = !allJump
+		if w.order(0, 0, 0); allJump {
+			w.run(time.Second)
+			w.now = w.now.Add(25 * time.Second)
+		} else { // The close comes late, and its gateway's clock is slow.
+			w.run(9 * time.Second)
+			w.gateways[0].lie = func(r *report.Report) { r.Breakers[0].Moved = r.Breakers[0].Moved.Add(-8 * time.Second) }
+			w.byHand(0, report.Closed)
+		}
+		w.run(27*time.Second, w.within(10, 10))
+		w.run(10 * time.Second)
+		w.wantOff("")
+	}
+}
+
+func TestOrderThatWouldCountAsEarlierThanTheLastIsRefused(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	if _, _, err := w.desks[0].Plan("d0", &qmeshv1.OrderRequest{Mw: new(20.0)}, w.now.Add(-20*time.Second)); !strings.Contains(fmt.Sprint(err), "Try again in 21s") {
+		t.Errorf("it gets %v", err)
+	}
+}
+
+func TestOrderIsSavedBesideVotersThatKeepAStepWhichTheDeskHasDroppedAsDatedAhead(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.run(2 * time.Minute)
+	d, back := w.desks[0], w.ledger.Newest().Opened.Add(-70*time.Second)
+	plan := func() *qmeshv1.OrderRequest { return &qmeshv1.OrderRequest{Mw: new(20.0)} }
+	w.now = back
+	first, _, err := d.Plan("d0", plan(), w.now)
+	d.Saved(w.now, w.motion(0, tooltest.Must(first, err)))
+	w.now = back.Add(80 * time.Second)
+	d.Held()
+	first, _, err = d.Plan("d0", plan(), w.now)
+	if why := w.table.Vote(w.motion(0, tooltest.Must(first, err)), &w.ledger, false); why != nil {
+		t.Error(why)
+	}
+}
