@@ -43,8 +43,8 @@ func TestReportSaysWhichOrdersCouldNotCloseABreakerAndWhoHasMovedIt(t *testing.T
 	})
 }
 
-func TestBreakerThatIsOpenByNameStaysSoInAnotherAuthorityUntilItIsClosedThere(t *testing.T) {
-	tooltest.Slow(t)
+// onMovedReserve begins a story once the bench's reserve has been opened by name in another authority, and has come to its own.
+func onMovedReserve(t *testing.T, story func(*bench)) {
 	reserve := tabled + strings.Replace(shedHead, "local = false", "local = true\nreserve = true", 1) + `close = [{ breaker = "feeder", at_least = 30 }]`
 	onTable(t, reserve, func(b *bench) {
 		row := *b.Feeders().Feeder(ours)
@@ -65,6 +65,13 @@ func TestBreakerThatIsOpenByNameStaysSoInAnotherAuthorityUntilItIsClosedThere(t 
 		time.Sleep(2 * validFor)
 		south()
 		b.sign(func(*manifest.Feeder) {})
+		story(b)
+	})
+}
+
+func TestBreakerThatIsOpenByNameStaysSoInAnotherAuthorityUntilItIsClosedThere(t *testing.T) {
+	tooltest.Slow(t)
+	onMovedReserve(t, func(b *bench) {
 		b.automatic("shed", "30")
 		if time.Sleep(validFor + second); len(b.sent()) > 0 {
 			t.Fatalf("it has sent %q", b.sent())
@@ -78,6 +85,46 @@ func TestBreakerThatIsOpenByNameStaysSoInAnotherAuthorityUntilItIsClosedThere(t 
 		b.give(b.directiveOf(step.Directive{Do: step.Closed, Words: words}))
 		if time.Sleep(second); len(b.board().Opened) > 0 || b.reported().OtherShed {
 			t.Errorf("it is still held: %+v", b.board())
+		}
+	})
+}
+
+func TestClosedBreakerIsNotCalledUnclosableForAPassingDoubt(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.with(func() { b.pastUnread = true })
+		b.replace()
+		if time.Sleep(2 * second); b.reported().Position != report.Closed || b.reported().CannotClose != "" {
+			t.Errorf("it reports %+v", b.reported())
+		}
+	})
+}
+
+func TestBreakerThatIsOpenByNameStaysSoAtAGatewayThatLosesItsStateAndItsOldAuthority(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "ID2b", "it has sent")
+	onMovedReserve(t, func(b *bench) {
+		b.forget()
+		b.with(func() { b.past = nil })
+		b.replace()
+		time.Sleep(20 * second)
+		b.automatic("shed", "30")
+		if time.Sleep(validFor + second); len(b.sent()) > 0 {
+			t.Errorf("it has sent %q", b.sent())
+		}
+	})
+}
+
+func TestCloseByNameIsNotDoneAfterARestartWhileAnExpiredTripHasNeverShown(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN4b", "it is done")
+	onTable(t, tabled, func(b *bench) {
+		b.with(func() { b.stuck = true })
+		b.byName(step.Open)
+		time.Sleep(step.ValidFor + 5*second)
+		b.restart(second)
+		b.byName(step.Close)
+		if time.Sleep(20 * second); b.reported().Order.Stage == report.Done {
+			t.Error("it is done")
 		}
 	})
 }

@@ -159,7 +159,7 @@ func (g *Gateway) unclosable(o *output, began time.Time) string {
 	if why := o.Unclosable(began, g.view(o)); why != "" {
 		return why
 	}
-	if err := o.fault(); err != nil {
+	if err := o.fault(); err != nil && o.reading().Level == switchgear.Open {
 		return err.Error()
 	}
 	return ""

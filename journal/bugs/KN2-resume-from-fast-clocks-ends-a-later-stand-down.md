@@ -8,4 +8,4 @@ Found by a reading of the journal and the code.
 - **Cause.** A resume ended all up to a slot, and a giver's highest slot hid its others.
 - **Fix.** As [RV20](RV20-second-resume-ends-a-new-order.md). A board knows each stand-down by itself.
 - **Test.** `TestResumeEndsOnlyWhatItNamesAndOnlyTheFirstCountsInWhateverSequenceTheyAreRead`, `TestStandDownFromFastClocksEndsAlsoForAReaderThatComesLater`.
-- **Cost and notes.** Resumes that the last release has saved are read as before. Recaps do not carry `Outlived`, so such a reader may spare or hold a feeder again by a directive from those clocks.
+- **Cost and notes.** Resumes that the last release has saved are read as before. [KN2b](KN2b-marks-from-fast-clocks-come-back.md) is left.

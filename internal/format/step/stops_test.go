@@ -117,3 +117,13 @@ func TestIDOfAResumeFitsHoweverManyStandDownsItIsFor(t *testing.T) {
 		t.Errorf("%s is too long", id)
 	}
 }
+
+func TestSparingFromFastClocksEndsAlsoForAReaderThatComesLater(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN2b", "it is spared again")
+	var b step.Board
+	b.Add(given(9000, "ann", step.Directive{Do: step.Spare, Feeders: []int{0}}), at(500))
+	if b.Add(given(10, "ann", step.Directive{Do: step.Include, Feeders: []int{0}, After: 9000}), at(500)); b.Spares(0) {
+		t.Error("it is spared again")
+	}
+}

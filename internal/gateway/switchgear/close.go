@@ -126,7 +126,7 @@ func (o *Output) awaitsExpiry(t *Task, v View) bool {
 }
 
 // Unclosable says why a dispatcher's order that began at some date could not close the breaker, whatever the grid does, or returns "".
-// For one that reads closed, that is what would stand in the way after a trip.
+// For one that reads closed, that is only what its file or a directive says. A moment's doubt must not shed another in its place.
 func (o *Output) Unclosable(began time.Time, v View) string {
 	release := &Task{Order: &Order{ByHand: true, Step: true, Began: began, Opened: v.Latest, Seen: v.Now}, Kind: Restore}
 	lock, r := v.Lock(release), o.Steady(v.Position, v.Now)
@@ -136,6 +136,8 @@ func (o *Output) Unclosable(began time.Time, v View) string {
 		return why
 	case o.Sense != Contact:
 		return noContact
+	case r.Known && r.Level == Closed:
+		return ""
 	case lockout != "":
 		return "its lockout " + lockout + " is set, or may have been"
 	case lock.Unsure:
@@ -144,7 +146,7 @@ func (o *Output) Unclosable(began time.Time, v View) string {
 		return "its position is unknown"
 	case o.Counted && r.Counted.IsZero():
 		return uncounted
-	case r.Level == Closed, o.armed != nil:
+	case o.armed != nil:
 		return ""
 	}
 	return o.lacksRight(release, v)

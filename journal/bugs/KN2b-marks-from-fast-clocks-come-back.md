@@ -1,0 +1,9 @@
+# KN2b: a sparing from fast clocks comes back for a reader with no state
+
+State: open
+
+Known issue (other): If a feeder was spared or opened by name while all clocks ran ahead, a gateway or host that later loses its state may spare or hold it again.
+
+It is the rest of [KN2](KN2-resume-from-fast-clocks-ends-a-later-stand-down.md), found by reading. Only a reader that had the next true directive in its own time sets the earlier ones aside. An `include` would have to name what it ends, as a resume now does. No breaker moves for it.
+
+`TestSparingFromFastClocksEndsAlsoForAReaderThatComesLater` shows it, as an expected failure.
