@@ -22,7 +22,8 @@ type Outcome struct {
 	// Manifest is the number of the manifest whose electorate decided.
 	Manifest uint64 `json:"manifest"`
 	// Unconfirmed is set if the electorate has been replaced, and nothing shows that it still held this slot. Only Provisional
-	// returns such an outcome, and Bundle for a file of the first release. It is never a ground to act.
+	// returns such an outcome, and Bundle for a file of the first release. It is also set, by any check, if keys that
+	// a manifest had replaced saved the tally before a forced handover was due. It is never a ground to act.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Saved is false if the slot failed. A quorum then vouches only for the failure: the motion and
 	// Reason are the word of the opener alone.
@@ -137,10 +138,11 @@ func (n *Network) checkSignatures(list [][]byte) []signed {
 // outcome is Outcome. If lenient is set and says so, it marks an outcome as unconfirmed where it would not judge its term.
 func (n *Network) outcome(s signed, lenient func(tally.Evidence) bool) (*Outcome, error) {
 	evidence, record, a, err := s.Evidence, s.Record, s.agreement, s.err
+	doubted := false
 	if err == nil {
-		err = n.judgeTerm(evidence)
+		doubted, err = n.judgeTerm(evidence)
 	}
-	unconfirmed := lenient != nil && errors.Is(err, tally.ErrNoBoundary) && lenient(evidence)
+	unconfirmed := doubted || (lenient != nil && errors.Is(err, tally.ErrNoBoundary) && lenient(evidence))
 	if err != nil && !unconfirmed {
 		return nil, verdict("the outcome", err)
 	}
@@ -313,6 +315,8 @@ func (o *Outcome) Explain(now time.Time) string {
 		line("It is NOT IN FORCE: its date is still to come, so the voters' clocks were wrong, or this machine's is.")
 	case now.After(o.Expires):
 		line("It EXPIRED at %s: it is a true record, and no longer a ground to act.", formatTime(o.Expires))
+	case o.Unconfirmed:
+		line("It is NOT IN FORCE, since it is unconfirmed.")
 	case len(o.capsLacking) > 0:
 		line("It MAY HAVE EXPIRED: manifests %v could have shortened its validity, and were not given.", o.capsLacking)
 	default:

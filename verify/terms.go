@@ -48,15 +48,15 @@ func (n *Network) learn(b *tally.Boundaries) error {
 	return nil
 }
 
-// judgeTerm returns nil only if the term of a verified record held its slot.
-func (n *Network) judgeTerm(evidence tally.Evidence) error {
+// judgeTerm returns nil only if the term of a verified record held its slot. It also reports whether the record may still be a thief's.
+func (n *Network) judgeTerm(evidence tally.Evidence) (doubted bool, err error) {
 	b := evidence.Boundaries
 	if b != nil {
 		switch err := n.learn(b); {
 		case errors.Is(err, manifest.ErrUnknownManifest):
 			b = nil
 		case err != nil:
-			return err
+			return false, err
 		case errors.Is(b.Judge(n.chain, evidence.Record), tally.ErrNoBoundary): // Their signers' term is replaced too, and may be voting on.
 			n.keepIfLatest(b)
 			b = nil
@@ -69,14 +69,14 @@ func (n *Network) judgeTerm(evidence tally.Evidence) error {
 		b = newest.(*tally.Boundaries)
 	}
 	record := evidence.Record
-	err := b.Judge(n.chain, record)
+	err = b.Judge(n.chain, record)
 	if errors.Is(err, tally.ErrNoBoundary) && n.goesOn(record) {
 		err = nil
 	}
 	if err == nil && record.Saved() {
 		n.noteBegun(record.Slot.Authority, record.Slot.Term)
 	}
-	return err
+	return err == nil && b.Doubts(n.chain, record), err
 }
 
 // mayPredateBoundaries reports whether evidence shows no word of the newest term, as the first release's does not, and its file is the only word that its term

@@ -154,6 +154,10 @@ func (a *Actuator) outcome(evidence []byte) (*verify.Outcome, error) {
 	if o.Authority != a.config.Authority {
 		return nil, fmt.Errorf("%w: it is of authority %q", verify.ErrInvalid, o.Authority)
 	}
+	// One that stays unconfirmed is no order, and holds up nothing once it has expired.
+	if o.Unconfirmed && a.clock.Own().After(o.Expires) {
+		return o, nil
+	}
 	// The manifest that replaces its term may be dated ahead of the clock, or one that caps it may be missing.
 	if err := o.Allows(o.Authority, o.Winner, a.clock.Own()); errors.Is(err, verify.ErrCannotJudge) {
 		return nil, err
@@ -191,7 +195,7 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 	for _, o := range outcomes {
 		if subject, isOrder := a.subject(o); isOrder {
 			orders, subjects[o] = append(orders, o), subject
-		} else if a.config.Stray != nil && (o.Winner != "" || (o.Amount != nil && o.Amount.AtLeast != "")) {
+		} else if a.config.Stray != nil && !o.Unconfirmed && (o.Winner != "" || (o.Amount != nil && o.Amount.AtLeast != "")) {
 			a.config.Stray(o)
 		}
 	}

@@ -118,6 +118,11 @@ func (b *Boundaries) GoesOn(chain *manifest.Chain, r *Record, begun uint64) (Wor
 
 // Confirms reports whether an actuator may act on a verified record, if b is the newest certificate that it has seen. b may be nil.
 func (b *Boundaries) Confirms(chain *manifest.Chain, r *Record) bool {
+	return b.vouches(chain, r) && !b.Doubts(chain, r)
+}
+
+// vouches reports whether b shows an actuator that a record's term held its slot.
+func (b *Boundaries) vouches(chain *manifest.Chain, r *Record) bool {
 	if err := b.Judge(chain, r); !errors.Is(err, ErrNoBoundary) {
 		return err == nil
 	}
@@ -151,6 +156,11 @@ func (w Word) Stands(chain *manifest.Chain) bool {
 	return w.Trusted(chain)
 }
 
+// Orders reports whether an actuator may act on a replaced term's word while the handover waits. No forced term begins before its slot.
+func (w Word) Orders(chain *manifest.Chain) bool {
+	return w.Stands(chain) || (w.Trusted(chain) && unreplaced(chain, w.Slot))
+}
+
 // knowsOfAnyStart reports whether some members are sure to include an honest signer of the term's start. Of under four voters, all sign it.
 func (a Agreement) knowsOfAnyStart(members wire.Bits) bool {
 	return a.IsQuorum(members) || (len(a.Members) < 4 && a.holdsThird(members))
@@ -179,9 +189,13 @@ func (w Word) holds(chain *manifest.Chain, term uint64, enough func(Agreement, w
 }
 
 // Trusted returns those of some members whose keys in this term the newest manifest still trusts.
-func (a Agreement) Trusted(chain *manifest.Chain, members wire.Bits) (trusted wire.Bits) {
+func (a Agreement) Trusted(chain *manifest.Chain, members wire.Bits) wire.Bits {
+	return a.trustedIn(chain, chain.Latest().Number, members)
+}
+
+func (a Agreement) trustedIn(chain *manifest.Chain, number uint64, members wire.Bits) (trusted wire.Bits) {
 	for at, member := range a.Members {
-		if members.Has(at) && chain.Latest().Trusts(member.Host, a.Manifest.Hosts[member.Host].Key) {
+		if key, active, _ := chain.KeyAt(number, member.Host); members.Has(at) && active && key == a.Manifest.Hosts[member.Host].Key {
 			trusted.Add(at)
 		}
 	}
@@ -307,7 +321,7 @@ func (e Evidence) Excerpt(chain *manifest.Chain) ([][]byte, error) {
 // EvidenceOf returns the bytes from which a verifier can judge a record. b may be nil.
 func EvidenceOf(chain *manifest.Chain, record *Record, b *Boundaries) []byte {
 	w := wire.Writer(record.Encode())
-	if b.Last().Term > record.Slot.Term && (*Boundaries)(nil).Judge(chain, record) != nil && b.Confirms(chain, record) {
+	if b.Last().Term > record.Slot.Term && (*Boundaries)(nil).Judge(chain, record) != nil && b.vouches(chain, record) {
 		b.Put(&w)
 	}
 	return w

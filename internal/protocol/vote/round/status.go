@@ -54,7 +54,7 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 		status.Last = &last[0]
 	}
 	if last := status.Last; status.HandingOver {
-		status.Unconfirmed = !(tally.Word{Slot: agreement.Slot, Members: agreement.Everyone()}).Stands(s.env.Chain) || (last != nil && last.State == Saved && !s.Terms.Confirmed(last.Record))
+		status.Unconfirmed = !(tally.Word{Slot: agreement.Slot, Members: agreement.Everyone()}).Orders(s.env.Chain) || (last != nil && last.State == Saved && !s.Terms.Confirmed(last.Record))
 	}
 	status.Overdue = a.countOverdue()
 	return status, true
