@@ -60,10 +60,15 @@ func (l *Log) noteConflict(c Conflict) {
 	l.env.Disk.Put(stateTable, l.key(rowConflict), tally.Encode(c))
 }
 
+// void reports whether a later term holds a record's slot.
+func (l *Log) void(record *tally.Record) bool {
+	return record.Slot.Term < l.judge.TermAt(l.id, record.Slot.Number)
+}
+
 // FindVoid notes the tallies from a slot on that lie past their terms' ends.
 func (l *Log) FindVoid(from uint64) {
 	for _, slot := range l.decided(Span{From: from, Below: endOfTime}, maxVoidSearch) {
-		if record := l.Record(slot); record != nil && record.Saved() && record.Slot.Term < l.judge.TermAt(l.id, slot) {
+		if record := l.Record(slot); record != nil && record.Saved() && l.void(record) {
 			l.env.Log.Error("a saved tally is void, since a later term was forced to begin before it", "authority", l.spec().Name, "slot", slot, "id", record.Motion.ID)
 			l.noteConflict(Conflict{Slot: slot, ID: record.Motion.ID})
 		}

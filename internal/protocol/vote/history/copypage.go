@@ -80,6 +80,8 @@ func (l *Log) copyRest(a asking, q pageRequest, style pageStyle, done func(*page
 		}
 		// A page must end at a slot that is in use, or a liar could turn pages for ever.
 		shown := slices.ContainsFunc(p.open, func(o *OpenRound) bool { return o.Slot.Number == p.reached })
+		// Stolen keys can make a void record for any slot, so one counts only at the end of a whole page, and in the past.
+		shown = shown || (p.endsVoid && q.Below-p.reached >= pageSlots && p.reached <= l.present())
 		if !kept || (p.reached != q.From && p.reached >= l.keepsFrom() && !shown && !p.unjudged && l.LastUsed(p.reached+1) != p.reached) {
 			p = nil
 		}

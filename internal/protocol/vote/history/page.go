@@ -77,8 +77,9 @@ type page struct {
 	standing standing
 	// refilling says that the peer may yet get pruned outcomes from other keepers.
 	refilling bool
-	// full says that the page ended for want of room. unjudged is set if this host had to leave a record out. Neither is sent.
-	full, unjudged bool
+	// full says that the page ended for want of room. unjudged is set if this host had to leave a record out,
+	// and endsVoid if it has left out a void one at reached. None is sent.
+	full, unjudged, endsVoid bool
 }
 
 // OpenRound is a round with no outcome. If the host that shows it has a lock in the slot, Value is the lock's.
@@ -165,16 +166,19 @@ func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		if at, has := q.have.Find(slot); has {
 			p.reached = max(q.have[at].From, q.From)
 		} else if !l.spares(q.spared, slot) {
-			size += l.addToPage(p, slot, q.noBacklog && len(p.open) >= q.someOpen && i < pageSlots-1) // A page shows the slot at which it ends.
+			size += l.addToPage(p, slot, q.noBacklog && len(p.open) >= q.someOpen, i == pageSlots-1)
 		}
 	}
 	l.peer(asker).served.Spend(l.env.Now(), time.Duration(size/(3*firstRoom))*requestGap) // A large page counts as two or three.
 	answer(tally.Encode(p))
 }
 
-// addToPage adds what this host holds of a slot, and returns its size.
-func (l *Log) addToPage(p *page, slot uint64, noBacklog bool) int {
+// addToPage adds what this host holds of a slot, and returns its size. A page shows the last slot that it looks at, whatever is there.
+func (l *Log) addToPage(p *page, slot uint64, noBacklog, last bool) int {
 	if record := l.Record(slot); record != nil {
+		if l.void(record) && !last {
+			return 0
+		}
 		p.records = append(p.records, record)
 		return len(record.Encode())
 	}
@@ -182,7 +186,7 @@ func (l *Log) addToPage(p *page, slot uint64, noBacklog bool) int {
 		return 0
 	}
 	round := l.rounds.Share(slot)
-	if round == nil || noBacklog && round.Lock == nil {
+	if round == nil || noBacklog && !last && round.Lock == nil {
 		return 0
 	}
 	p.open = append(p.open, round)
@@ -255,17 +259,9 @@ func (l *Log) takePage(a asking, p *page, done func(*page)) {
 		}
 		return errors.Join(verdicts...)
 	}, func(err error) {
-		p.records = slices.DeleteFunc(p.records, func(record *tally.Record) bool {
-			if err != nil {
-				return false
-			}
-			if err = l.judge.Admits(record); !errors.Is(err, tally.ErrNoBoundary) {
-				return false
-			}
-			err, p.unjudged = nil, true
-			l.debt.unjudgedBelow = max(l.debt.unjudgedBelow, record.Slot.Number+1)
-			return true
-		})
+		if err == nil {
+			err = l.admit(p)
+		}
 		if err != nil {
 			if !errors.Is(err, manifest.ErrCannotJudge) {
 				l.shun(a.to)
@@ -281,6 +277,26 @@ func (l *Log) takePage(a asking, p *page, done func(*page)) {
 		}
 		done(p)
 	})
+}
+
+// admit leaves out the verified records whose terms are not known to have held their slots. No peer is to blame for one
+// that is void: honest voters save such records while a handover is forced past them, or in slots that their clocks had jumped to.
+func (l *Log) admit(p *page) (err error) {
+	p.records = slices.DeleteFunc(p.records, func(record *tally.Record) bool {
+		verdict := l.judge.Admits(record)
+		switch {
+		case verdict == nil:
+		case errors.Is(verdict, tally.ErrNoBoundary):
+			p.unjudged = true
+			l.debt.unjudgedBelow = max(l.debt.unjudgedBelow, record.Slot.Number+1)
+		case errors.Is(verdict, manifest.ErrCannotJudge):
+			err = verdict
+		case record.Slot.Number == p.reached:
+			p.endsVoid = true
+		}
+		return verdict != nil
+	})
+	return err
 }
 
 func (l *Log) holdsCopyOf(record *tally.Record) bool {
