@@ -247,7 +247,7 @@ func (p *Part) certifyStart(newest tally.Agreement, start tally.Slot, handovers 
 func (p *Part) askForTerms() {
 	p.voteOn()
 	newest, err := p.history.Newest()
-	if err != nil || p.driver.asker != nil || !p.terms.Uncertified() {
+	if err != nil || p.driver.asker != nil || !p.terms.waits() {
 		return
 	}
 	p.driver.asker = p.env.After(quorum.Pace(newest)/2, func() {

@@ -16,6 +16,32 @@ type waiting struct {
 	released uint64
 }
 
+// lastBegun returns the newest term that has a start. A forced start is certified long before it is due, and the term before votes on until then.
+func (t *Terms) lastBegun() uint64 {
+	for i := 0; t.starts != nil && i < len(t.starts.Starts); i++ {
+		start := t.starts.Starts[len(t.starts.Starts)-1-i]
+		if start.Start <= t.Present() {
+			return start.Term
+		}
+		if a, err := tally.Of(t.env.Chain, tally.Slot{Authority: t.id, Term: start.Term}); err != nil || a.ForcedFrom == 0 {
+			return start.Term
+		}
+	}
+	return t.First()
+}
+
+// waits reports whether the newest term lacks its certificate, or is forced and not yet due.
+func (t *Terms) waits() bool { return t.Uncertified() || t.Next(t.lastBegun()) != 0 }
+
+// VotesOn reports whether this host has a vote in a term that goes on while the next one waits.
+func (t *Terms) VotesOn() bool {
+	if !t.TookPart() || !t.waits() {
+		return false
+	}
+	old, err := tally.Of(t.env.Chain, tally.Slot{Authority: t.id, Term: t.lastBegun()})
+	return err == nil && old.Manifest.VotesIn(t.env.Self, t.id)
+}
+
 func (p *Part) mayHaveStopped(term uint64) bool {
 	return term < p.promises.atStart && term != p.waiting.released
 }
@@ -26,8 +52,13 @@ func (p *Part) AwaitsRelease(slot tally.Slot) bool {
 	if !p.StoppedAt(slot) || p.HasStopped(slot) || p.hasStartedLater(slot) || p.Overridden(slot) {
 		return false
 	}
-	waited, _ := p.env.GetNumber(MarkTable, core.RowKey(p.id, markWaiting))
-	return waited == slot.Term && p.terms.From(endOfTime) == slot.Term
+	return p.terms.lastBegun() == slot.Term && p.hasSeen(slot.Term)
+}
+
+// hasSeen reports whether this host's disk has seen the last begun term in force, or the forced start that will end it.
+func (p *Part) hasSeen(term uint64) bool {
+	waited, marked := p.env.GetNumber(MarkTable, core.RowKey(p.id, markWaiting))
+	return marked && (waited == term || waited == p.terms.starts.Last().Term)
 }
 
 // voteOn notes the term in force on disk, or after a restart asks to be released. Only a host whose disk has seen that term
@@ -40,7 +71,7 @@ func (p *Part) voteOn() {
 		p.book.firstReading = earliest
 	}
 	w, key := &p.waiting, core.RowKey(p.id, markWaiting)
-	term := max(p.terms.First(), p.terms.starts.Last().Term)
+	term, certified := p.terms.lastBegun(), max(p.terms.First(), p.terms.starts.Last().Term)
 	old, err := tally.Of(p.env.Chain, tally.Slot{Authority: p.id, Term: term, Number: p.horizon(p.startedAt())})
 	if w.stopAsking != nil && w.asked != old.Slot {
 		w.stopAsking()
@@ -49,11 +80,11 @@ func (p *Part) voteOn() {
 	if err != nil || !p.env.CatchUp.Complete() {
 		return
 	}
-	switch waited, _ := p.env.GetNumber(MarkTable, key); {
-	case waited != term && !p.mayHaveStopped(term):
-		p.env.PutNumber(MarkTable, key, term)
+	if waited, _ := p.env.GetNumber(MarkTable, key); waited != certified && !p.mayHaveStopped(certified) {
+		p.env.PutNumber(MarkTable, key, certified)
 		p.slots.Sync(func(error) {})
-	case waited == term && p.mayHaveStopped(term) && w.asked != old.Slot && old.Slot.Number < p.terms.Present():
+	}
+	if p.mayHaveStopped(term) && p.hasSeen(term) && w.asked != old.Slot && old.Slot.Number < p.terms.Present() {
 		w.asked, w.stopAsking = old.Slot, p.history.AskUnstopped(old, func() {
 			w.released = term
 			p.bequeath(markReleased, term)
@@ -66,7 +97,7 @@ func (p *Part) voteOn() {
 func (p *Part) PromiseNoStop(slot tally.Slot, done func()) {
 	now := p.env.DateIn(0)
 	present := min(p.terms.Spec().SlotAt(time.UnixMilli(now.Own+min(now.Near, now.Far, 0))), p.terms.Spec().SlotAt(p.book.firstReading.Add(p.env.Now())))
-	if p.HasStopped(slot) || slot.Term < p.terms.From(endOfTime) || p.terms.Next(slot.Term) == 0 || slot.Number >= present {
+	if p.HasStopped(slot) || slot.Term < p.terms.lastBegun() || p.terms.Next(slot.Term) == 0 || slot.Number >= present {
 		return
 	}
 	p.promises.noStop = max(p.promises.noStop, slot.Number)
