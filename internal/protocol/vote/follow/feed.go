@@ -217,8 +217,9 @@ func (f *Feed) holds(id manifest.AuthorityID) bool {
 }
 
 // fetches reports whether a place's slots are read through the mesh. Those of one that was left always are, so that it is soon settled to its end.
+// So are all while the disk takes no writes, since this host then copies no round that it has missed.
 func (f *Feed) fetches(p *place) bool {
-	return !f.holds(p.authority) || f.end(p) != endless
+	return !f.holds(p.authority) || f.end(p) != endless || f.env.Disk.Err() != nil
 }
 
 func (f *Feed) fetchFor(p *place) {
@@ -248,7 +249,7 @@ func (f *Feed) tend(who *Follower, p *place) {
 	}
 }
 
-// tendLater looks at the streams now and then. No result need follow a mark, or the end of this host's copying.
+// tendLater looks at the streams now and then. No result need follow a mark, a failure of the disk, or the end of this host's copying.
 func (f *Feed) tendLater() {
 	if f.tending || len(f.followers) == 0 {
 		return
@@ -257,7 +258,7 @@ func (f *Feed) tendLater() {
 	f.env.After(askAgainAfter, func() {
 		for who := range f.each {
 			for i := range who.cursor.places {
-				if p := &who.cursor.places[i]; who.attached && who.serves(p) && (p.use == left || len(f.lacksPruned(p)) > 0) {
+				if p := &who.cursor.places[i]; who.attached && who.serves(p) && (p.use == left || f.env.Disk.Err() != nil || len(f.lacksPruned(p)) > 0) {
 					f.tend(who, p)
 				}
 			}
