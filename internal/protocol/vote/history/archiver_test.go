@@ -345,3 +345,16 @@ func TestFollowersQuestionSpoilsNoOutcomeOfAListingThatWasCutShort(t *testing.T)
 		t.Errorf("it reads %v, and has a record: %t", result.State, result.Record != nil)
 	}
 }
+
+func TestArchiverWithANewDiskHoldsUpNoPruningUnderAnOldManifest(t *testing.T) {
+	tooltest.Slow(t)
+	w := &world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = time.Minute }}
+	w.start(withArchivers())
+	w.save()
+	w.Run(30 * time.Minute)
+	w.restart(5, sim.NewDisk())
+	w.Run(time.Minute)
+	later := w.save()
+	w.Run(5 * time.Minute)
+	w.wantHolders(later, 4, 5)
+}

@@ -24,7 +24,7 @@ const (
 )
 
 // A greeting shows which marks a host holds. Its answer has the newer ones, what the peer knows of the time, and which authorities had saved anything before the greeter started.
-// A host greets its fellow voters when it starts, and when its clock jumps.
+// A host greets its fellow voters when it starts, and when its clock jumps. So does an archiver, whose receipts rest on the time that has passed.
 type greeting struct {
 	canvass *canvass
 	due     bool
@@ -82,7 +82,18 @@ func (h *History) onGreeting(r *wire.Reader, answer respond) {
 	answer(newer[:min(len(newer), maxMarks)], w)
 }
 
-// greetVoters begins anew to greet the voters of all the authorities that this host follows.
+// unsampled returns the authorities that this host follows or archives, and of which too few voters have answered.
+func (h *History) unsampled() (logs []*Log) {
+	for id := range h.env.Manifest().Authorities {
+		l := h.Log(manifest.AuthorityID(id))
+		if (l.rounds != nil || (h.archives() && !l.spec().Retired)) && !h.greeting.sampled.Has(id) {
+			logs = append(logs, l)
+		}
+	}
+	return logs
+}
+
+// greetVoters begins anew to greet the voters of all the authorities that this host follows or archives.
 func (h *History) greetVoters() {
 	g := &h.greeting
 	if g.due {
@@ -105,10 +116,10 @@ func (h *History) widen(c *canvass, order []int, few int) {
 		return
 	}
 	more := false
-	h.each(func(l *Log) {
+	for _, l := range h.unsampled() {
 		a, err := l.Newest()
-		if err != nil || h.greeting.sampled.Has(int(l.id)) {
-			return
+		if err != nil {
+			continue
 		}
 		var voters []core.HostID
 		for i := 0; i < len(order) && len(voters) <= few; i++ {
@@ -120,7 +131,7 @@ func (h *History) widen(c *canvass, order []int, few int) {
 		c.add(voters[:min(few, len(voters))])
 		more = more || few < len(voters)
 		l.welcomed(a)
-	})
+	}
 	var again func()
 	again = func() {
 		if c.untried > 0 && !c.stopped { // To greet faster than the answers come would keep the sample from ever being whole.
@@ -142,13 +153,13 @@ func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
 	}
 	behind := wall.Before(h.env.Wall().Add(-clockMargin))
 	g.answers[host] = welcome{passed, used, behind}
-	h.each(func(l *Log) {
-		if a, err := l.Newest(); err == nil && !g.sampled.Has(int(l.id)) {
+	for _, l := range h.unsampled() {
+		if a, err := l.Newest(); err == nil {
 			l.welcomed(a)
 		}
-	})
+	}
 	g.canvass.lenient = !h.any(func(l *Log) bool { return !l.informed })
-	if !h.any(func(l *Log) bool { return !g.sampled.Has(int(l.id)) }) {
+	if len(h.unsampled()) == 0 {
 		g.canvass.stop()
 	}
 	return true
@@ -177,10 +188,14 @@ func (l *Log) welcomed(a tally.Agreement) {
 	} else if self, votes := a.Member(l.env.Self); !votes || !a.IsQuorum(withMember(answered, self)) {
 		return
 	}
-	if sampled && !slices.ContainsFunc(answers, func(w welcome) bool { return w.used.Has(int(l.id)) }) {
-		l.beginUnused()
+	if l.rounds != nil {
+		if sampled && !slices.ContainsFunc(answers, func(w welcome) bool { return w.used.Has(int(l.id)) }) {
+			l.beginUnused()
+		}
+		l.informed = true
+	} else if len(answers) == 0 {
+		return
 	}
-	l.informed = true
 	most := len(answers)/2 + 1
 	if len(answers) == 0 || len(slices.DeleteFunc(slices.Clone(answers), func(w welcome) bool { return w.behind })) >= most {
 		l.clock.confirm()

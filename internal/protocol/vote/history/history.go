@@ -161,7 +161,7 @@ func (h *History) manifestChanged() {
 		l.leaveTrace(0)
 		l.findKeepers()
 	}
-	if h.any(func(l *Log) bool { return !l.informed }) {
+	if h.any(func(l *Log) bool { return !l.informed }) || slices.ContainsFunc(h.unsampled(), func(l *Log) bool { return l.rounds == nil }) {
 		h.greetVoters()
 	}
 }
