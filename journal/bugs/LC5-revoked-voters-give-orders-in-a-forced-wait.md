@@ -15,4 +15,4 @@ Nor would the newest manifest's trust do: a later rotation would have put old ev
 **Cost.** Honest orders from replaced keys in a forced wait never come into force. Gateways still make the automatic sheds that their meters ask for.
 A thief can still put a tally into the history of those slots, as of earlier ones ([K14](K14-stolen-old-keys-forge-old-tallies.md)). Until it expires, actuators that see it raise an alarm and confirm no close.
 
-**Tests.** `TestReplacedKeysGiveNoOrderBeforeAForcedHandoverIsDue`, `TestTallyOfAForcedWaitOutlivesItsKeys` and `TestTallyOfRotatedKeysInAForcedWaitIsKeptAsUnconfirmed`.
+**Tests.** `TestReplacedKeysGiveNoOrderBeforeAForcedHandoverIsDue`, `TestTallyOfAForcedWaitOutlivesItsKeys`, `TestTallyOfRotatedKeysInAForcedWaitIsKeptAsUnconfirmed` and `TestTallyOfRevokedVotersInAForcedWaitIsOnlyOfferedAndIsNoTroubleOnceItHasExpired`.
