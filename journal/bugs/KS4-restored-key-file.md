@@ -26,7 +26,7 @@ It used to give up after 10 s, or at once on a dead neighbour. `TestHostThatKnow
 Four starts have such a sign and another explanation, and wait only as after a boot. A rotation changes the key file, so the store notes whose key it held (`TestRotationIsNotTakenForARestoreBesideADeadNeighbour`).
 A store that is vouched for has all replacements, whatever became of the file. A store that cannot be opened is not lost. Leaving a branch withdraws the voucher.
 
-The cost: beside a dead or mute neighbour, someone must replace all credentials or revoke it. That also meets a host whose whole store was set aside for damage, or whose key file got a `chown` while it was off, where nobody may be at hand.
+The cost: beside a dead or mute neighbour, someone must replace all credentials or revoke it. That also meets a host whose whole store was set aside for damage, or whose key file got a `chown` while it was off, where nobody may be at hand. There agents may still read rounds ([KN10](KN10-damaged-host-gives-its-gateway-no-order.md)).
 The test of damaged files made its bystanders' folders without `unstarted`, so they waited for neighbours that never run. They now have that file, as after `enrol`. Its victim and its checks are unchanged.
 
 **The first neighbour to answer** may have missed the replacement, or have no store. With no sign of a restore, the host waits for each other one that is linked, or that the watch does not call out of reach, for up to 10 s.

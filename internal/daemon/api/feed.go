@@ -48,6 +48,10 @@ func newFeed(n *node.Node) *feed {
 }
 
 func (f *feed) attach(who *follower) {
+	if !f.node.Escrow.Sure() && !who.onlyReads() {
+		who.end(errUnsure())
+		return
+	}
 	if len(f.follows[who.who]) >= maxFollows {
 		who.end(refuse(connect.CodeResourceExhausted, "one credential may have %d follows at a time", maxFollows))
 		return

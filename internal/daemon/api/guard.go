@@ -39,8 +39,8 @@ func (s *Server) guard(allowed role) func(string, http.Handler) (string, http.Ha
 func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed role, next http.Handler) error {
 	conn := connectionOf(r.Context())
 	conn.payer.Load().charge(requestPrice)
-	if _, known := s.holderOf(bearer(r.Header)); known && !slices.Contains(openWhileUnsure, r.URL.Path) {
-		if err := s.awaitSure(r.Context()); err != nil {
+	if who, known := s.holderOf(bearer(r.Header)); known && !slices.Contains(openWhileUnsure, r.URL.Path) {
+		if err := s.awaitSure(r.Context(), who, r.URL.Path); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,8 @@ package api
 import (
 	"bytes"
 	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,16 +53,28 @@ func (s *Server) heedNeighbours(n *node.Node) {
 			s.keyFile.behind.Store(true)
 		}
 	})
-	if n.Escrow.Sure() {
+	letRead := sync.OnceFunc(func() { close(s.readable) })
+	letAll := func() {
 		close(s.sure)
+		letRead()
 	}
-	n.Escrow.Answered.Watch(func() { close(s.sure) })
+	if n.Escrow.Sure() {
+		letAll()
+	}
+	n.Escrow.Answered.Watch(letAll)
+	n.Escrow.Readable.Watch(letRead)
 }
 
 // openWhileUnsure are the calls that show why no neighbour answers, and the one that can give the host another. A manifest has its own signatures.
 var openWhileUnsure = []string{
 	qmeshv1connect.OperatorServiceStatusProcedure, qmeshv1connect.OperatorServiceReadyProcedure, qmeshv1connect.OperatorServiceCountersProcedure, "/readyz", "/metrics",
 	qmeshv1connect.AdminServiceInstallManifestProcedure,
+}
+
+// agentsReads are the calls that a gateway needs for a trip. A session and a follow are checked again for what they ask.
+var agentsReads = []string{
+	qmeshv1connect.AgentServiceDescribeProcedure, qmeshv1connect.AgentServiceGetResultProcedure, qmeshv1connect.AgentServiceListSlotsProcedure, qmeshv1connect.AgentServiceExportProcedure,
+	qmeshv1connect.AgentServicePollProcedure, qmeshv1connect.AgentServiceFollowProcedure, qmeshv1connect.AgentServiceSessionProcedure,
 }
 
 const unsureWords = "this host has booted, or its data folder is new or old or its key file has changed, so it refuses its agents and takes no credential until its neighbours have said " +
@@ -70,27 +84,42 @@ func credentialConcerns(n *node.Node) []string {
 	if n.Escrow.Sure() {
 		return nil
 	}
-	if missing := n.Escrow.Missing(); len(missing) > 0 {
-		return []string{unsureWords + ". It has no answer from " + n.Env.Manifest().HostNames(missing)}
+	words := unsureWords
+	if n.Escrow.MayRead() {
+		words += ". Meanwhile agents may only read rounds, so gateways still trip"
 	}
-	return []string{unsureWords}
+	if missing := n.Escrow.Missing(); len(missing) > 0 {
+		words += ". It has no answer from " + n.Env.Manifest().HostNames(missing)
+	}
+	return []string{words}
 }
 
 // awaitSure refuses a call while the host has a blank or restored folder and its neighbours have not answered: an old key file may have revived its credential.
-func (s *Server) awaitSure(ctx context.Context) error {
+func (s *Server) awaitSure(ctx context.Context, who caller, path string) error {
+	enough := s.sure
+	if who.role == agentRole && slices.Contains(agentsReads, path) {
+		enough = s.readable
+	}
 	select {
-	case <-s.sure:
+	case <-enough:
 		return nil
 	default:
 	}
 	select {
-	case <-s.sure:
+	case <-enough:
 		return nil
 	case <-ctx.Done():
 		return errGone
 	case <-time.After(sureWait):
-		return refuse(connect.CodeUnavailable, unsureWords)
+		return errUnsure()
 	}
+}
+
+func errUnsure() error { return refuse(connect.CodeUnavailable, unsureWords) }
+
+// onlyReads reports whether a follow is one that agentsReads allows.
+func (who *follower) onlyReads() bool {
+	return who.who.role == agentRole && !who.interest.GetMotions()
 }
 
 // takeBook goes by the key file's book and the one in use together, or at first the store's copy. It runs on the loop.

@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
@@ -77,8 +78,9 @@ type Server struct {
 	callers atomic.Pointer[callers]
 	// informed says that the host has had the chance to learn of all its agents.
 	informed atomic.Bool
-	// sure is closed once the host can know which credentials were replaced.
+	// sure is closed once the host can know which credentials were replaced, and readable once its agents may read rounds, which can be sooner.
 	sure      chan struct{}
+	readable  chan struct{}
 	shares    *shares
 	bad       badCredentials
 	keyFile   keyFile
@@ -104,7 +106,7 @@ type Server struct {
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
-	s := &Server{loop: loop, sure: make(chan struct{}), shares: newShares(), troubles: map[string]string{}}
+	s := &Server{loop: loop, sure: make(chan struct{}), readable: make(chan struct{}), shares: newShares(), troubles: map[string]string{}}
 	s.exchanges.open, s.described = map[manifest.AgentID][]*openExchange{}, comebacks{}
 	s.senders.latest, s.successors = map[manifest.AgentID]sender{}, successors{}
 	s.keyFile.folder, s.keyFile.secret = folder, secret
@@ -114,12 +116,14 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	}
 	s.metrics, s.desks.restaffed = newMetrics(s), make(chan staff, 1)
 	s.callers.Store(&callers{})
+	damaged := store.WasDamaged(folder.Data())
 	loop.Do(func(n *node.Node) {
 		n.Watch.Start()
 		n.Env.Leaving.Watch(func() { turnProposalsAway(n) })
 		s.feed, s.watch, s.escrow, s.now = newFeed(n), n.Watch, n.Escrow, n.Env.Now
 		s.pipes.watch(n)
 		s.awaitManifests(n.Env)
+		n.Escrow.Damaged = damaged
 		n.Escrow.Found(book.Stamp)
 		s.heedNeighbours(n)
 		s.takeBook(n.Env, book)

@@ -204,6 +204,8 @@ func (s *session) handle(n *node.Node, call *qmeshv1.Call) {
 	switch {
 	case err != nil:
 		s.fail(id, err)
+	case call.GetFollow() == nil && !n.Escrow.Sure():
+		s.fail(id, errUnsure())
 	case call.GetVote() != nil:
 		s.reply(&qmeshv1.Reply{Id: id, Response: &qmeshv1.Reply_Vote{Vote: s.server.vote(n, who, call.GetVote())}})
 	case len(s.running) >= maxCalls:

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -46,4 +47,10 @@ func (s *Store) salvageFrom(path string) {
 		s.damage.rowsMissing(table)
 	}
 	s.log.Warn("the waiting messages that could be read were taken from the damaged store", "file", path, "rows", len(old.rows))
+}
+
+// WasDamaged reports whether a store's folder holds a file that was set aside for damage.
+func WasDamaged(dir string) bool {
+	entries, _ := os.ReadDir(dir) // What cannot be read shows nothing.
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.Contains(entry.Name(), asideInfix) })
 }

@@ -21,7 +21,7 @@ const Header = 2 * len(keys.Hash{})
 const (
 	// copiesTable maps a neighbour to its copy.
 	copiesTable core.Table = "replaced-copies"
-	// stampTable has three rows: when the host last saw its record's file change, the key that this held, and the run of the machine in which it became sure. A doubt follows that.
+	// stampTable has these rows: when the host last saw its record's file change, the key that this held, and the run of the machine in which it became sure. A doubt follows that.
 	stampTable core.Table = "replaced-stamp"
 	// repeatEvery makes up for packets that were lost, and askEvery does while a blank store waits.
 	repeatEvery, askEvery = 30 * time.Second, time.Second
@@ -60,11 +60,16 @@ type Escrow struct {
 	Returned core.Event[[]byte]
 	// Answered fires when Sure becomes true.
 	Answered core.Signal
+	// Readable fires if MayRead becomes true before that.
+	Readable core.Signal
+	// Damaged says that the host has set a damaged store aside. Set it before Found.
+	Damaged bool
 
 	env *core.Env
 	// blank is pending for a folder that shows a restore, until every neighbour has answered.
 	blank *core.Blank
 	doubt doubt
+	heard bool
 	// answered holds the neighbours that have said what they keep, and linked those that are connected.
 	answered map[core.HostID]bool
 	linked   wire.Bits
@@ -97,6 +102,7 @@ func (e *Escrow) Sure() bool { return !e.blank.Pending() && e.doubt == noDoubt }
 func (e *Escrow) Found(stamp []byte) {
 	last, signer := e.env.Disk.Get(stampTable, stampKey), e.env.Signer.Public()
 	changed := last != nil && !bytes.Equal(last, stamp)
+	e.noteExcuse()
 	// A store that is vouched for holds all that the neighbours do.
 	if e.env.PutBack() || changed && e.env.Continues == 0 && !e.hasNewKey(signer) {
 		e.blank.Doubt()
@@ -194,7 +200,7 @@ func (e *Escrow) withinReach(host core.HostID) bool {
 	return e.linked.Has(int(host)) || !e.env.Outages.Hosts.Has(int(host))
 }
 
-// awaitOthers ends the wait once no neighbour that can be heard has yet to answer.
+// awaitOthers waits until no neighbour that can be heard has yet to answer.
 func (e *Escrow) awaitOthers(atLeast time.Duration) {
 	until := e.env.Now() + withheldAfter
 	var look func()
@@ -202,7 +208,7 @@ func (e *Escrow) awaitOthers(atLeast time.Duration) {
 		if e.env.Now() < until && slices.ContainsFunc(e.awaited(), e.withinReach) {
 			e.env.After(lookEvery, look)
 		} else {
-			e.BecomeSure()
+			e.heardThoseInReach()
 		}
 	}
 	e.env.After(atLeast, look)
@@ -307,9 +313,8 @@ func (e *Escrow) takeBack(from core.HostID, copied []byte) {
 	if e.answered[from] = true; e.allHaveAnswered() {
 		e.BecomeSure()
 	} else if first && !e.Sure() {
-		if e.askThroughOthers(); len(e.Missing()) == 0 {
-			e.awaitOthers(othersWait)
-		}
+		e.askThroughOthers()
+		e.awaitOthers(othersWait)
 	}
 	if bytes.Equal(copied, e.own) {
 		for _, done := range e.waiters {
