@@ -101,7 +101,7 @@ func (n *night) judgeClose(b *nightBreaker, by nightHand) {
 // judgeAmount is C: an order trips only if too little is off, or if a close then follows.
 func (n *night) judgeAmount(trip bool, by nightHand) {
 	if by == handOrder && trip && n.offByOrder() >= n.order.mw() {
-		n.surplusTrips = append(n.surplusTrips, surplusTrip{time.Now(), n.offByOrder()})
+		n.surplusTrips = append(n.surplusTrips, surplusTrip{time.Now(), len(n.openedByOrder())})
 	} else if by == handOrder && !trip {
 		n.order.closes++
 	}
@@ -112,7 +112,7 @@ func (n *night) judgeAmount(trip bool, by nightHand) {
 func (n *night) judgeSurplus() {
 	const known, follows = 3 * second, 15 * second
 	n.surplusTrips = slices.DeleteFunc(n.surplusTrips, func(trip surplusTrip) bool {
-		if n.offByOrder() <= trip.off || n.faults > 0 || n.disturbed.After(trip.at.Add(-known)) || n.decided.After(trip.at) {
+		if len(n.openedByOrder()) <= trip.off || n.faults > 0 || n.disturbed.After(trip.at.Add(-known)) || n.decided.After(trip.at) {
 			return true
 		}
 		if time.Since(trip.at) > follows && time.Since(n.shed) > validFor+follows {

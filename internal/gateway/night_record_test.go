@@ -31,10 +31,10 @@ type nightRecord struct {
 	calmScreens  int
 }
 
-// surplusTrip is an order's, at which so much was off already.
+// surplusTrip is an order's, at which steps had so many feeders off already.
 type surplusTrip struct {
 	at  time.Time
-	off float64
+	off int
 }
 
 // nightOrder is the dispatchers' standing order.
@@ -201,6 +201,10 @@ func (n *night) recordMove(b *nightBreaker, open bool, by nightHand) {
 	if by == handCrew && b.by == handOrder && b.moved.After(n.order.began) && time.Since(n.order.stepped) > stalledFor {
 		n.order.yielded = true
 	}
+}
+
+func (n *night) openedByOrder() []*nightBreaker {
+	return n.breakersThat(func(b *nightBreaker) bool { return b.open && b.by == handOrder })
 }
 
 // shedByOrder reports whether a step has it off. One that a person has since taken hold of, or a reserve that is back at rest, may count either way.

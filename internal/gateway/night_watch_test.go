@@ -102,7 +102,7 @@ func (n *night) judgeScreens() {
 }
 
 func (n *night) judgeCalmScreen(c *nightCentre, v *qmeshv1.SheddingView) {
-	shed := n.breakersThat(func(b *nightBreaker) bool { return b.open && b.by == handOrder })
+	shed := n.openedByOrder()
 	switch off := v.GetOffMw(); {
 	case v.GetOrderedMw() != n.order.mw():
 		n.wrong("E: a calm screen has another order", []any{c, v.GetOrderedMw()})
