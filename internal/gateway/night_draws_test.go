@@ -82,6 +82,7 @@ func (n *night) drawKinds(twists []nightKind) {
 
 func (n *night) playEvents() {
 	deeds := slices.DeleteFunc(slices.Clone(n.kinds), func(k nightKind) bool { return k.deed == nil })
+	last := n.breakers[0]
 	for i := range nightEvents {
 		kind := deeds[min(i, 1)*n.draw.IntN(len(deeds))]
 		if patience := time.Duration(n.draw.IntN(2000)) * time.Millisecond; n.draw.IntN(4) == 0 && i > 0 {
@@ -89,18 +90,25 @@ func (n *night) playEvents() {
 			time.Sleep(patience)
 		}
 		e := &nightEvent{night: n, centre: n.centres[n.draw.IntN(2)], lasts: n.drawTime(), pick: n.draw.IntN(720)}
-		aims, at := n.draw.IntN(3) > 0, n.draw.IntN(2520)
-		n.with(func() { // Most goes wrong at a breaker that is off.
-			among := n.breakersThat(func(b *nightBreaker) bool { return b.open || b.index == nightTie })
-			if !aims {
-				among = n.breakers
-			}
-			e.breaker = among[at%len(among)]
-		})
+		e.breaker = n.drawBreaker(last)
+		last = e.breaker
 		n.doings.Go(func() { kind.deed(e) })
 		time.Sleep(n.drawTime())
 	}
 	n.doings.Wait()
+}
+
+// drawBreaker aims, since most goes wrong at one that is off, or that has had trouble already.
+func (n *night) drawBreaker(last *nightBreaker) *nightBreaker {
+	aim, at, among := n.draw.IntN(5), n.draw.IntN(2520), n.breakers
+	n.with(func() {
+		if aim >= 3 && last.open {
+			among = []*nightBreaker{last}
+		} else if aim > 0 {
+			among = n.breakersThat(func(b *nightBreaker) bool { return b.open || b.index == nightTie })
+		}
+	})
+	return among[at%len(among)]
 }
 
 // drawTime returns from 1 s to a minute, and mostly little. No two things then come at the same instant.

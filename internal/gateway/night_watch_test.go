@@ -202,9 +202,13 @@ func (n *night) orderAtDawn() {
 	for began := time.Now(); err == nil && !n.holds(met) && time.Since(began) < 3*rotation*second; {
 		time.Sleep(second)
 	}
+	time.Sleep(3 * second)
 	n.with(func() {
+		concerns := strings.Join(n.centres[1].desks["main"].screen().GetConcerns(), "; ")
 		if err != nil || !met() {
-			n.wrong("F: an order is not met, or does not rotate", cmp.Or[any](err, strings.Join(n.centres[1].desks["main"].screen().GetConcerns(), "; ")))
+			n.wrong("F: an order is not met, or does not rotate", cmp.Or[any](err, concerns))
+		} else if concerns != "" {
+			n.wrong("E: all is well, and a screen says otherwise", concerns)
 		}
 	})
 }
