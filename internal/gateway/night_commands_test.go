@@ -32,7 +32,7 @@ func (n *night) judgeCommand(b *nightBreaker, trip bool, o *verify.Outcome) nigh
 		n.judgeAmount(trip, by)
 	}
 	if b.open && !trip {
-		n.judgeClose(b, by)
+		n.judgeClose(b, by, o)
 	}
 	if !trip {
 		b.lastClose = o
@@ -73,7 +73,8 @@ func (n *night) judgeUndoing(b *nightBreaker, trip bool, by nightHand, o *verify
 }
 
 // judgeClose is B: none in a sag or just after, in a stand-down, after a lockout, twice, or beyond a stage.
-func (n *night) judgeClose(b *nightBreaker, by nightHand) {
+func (n *night) judgeClose(b *nightBreaker, by nightHand, o *verify.Outcome) {
+	m, _ := o.Step()
 	y, automatic := b.yard, by == handOrder || by == handRestore
 	switch {
 	case n.standsDown() && noticed(n.stoodDown):
@@ -90,7 +91,7 @@ func (n *night) judgeClose(b *nightBreaker, by nightHand) {
 		n.wrong("B: a close within clear_for", b)
 	case by != handName && b.lockedWhileOff.After(n.ordered):
 		n.wrong("B: a close after a lockout, with no new order", b)
-	case by == handOrder && n.order.RotateSeconds == 0 && !b.spared:
+	case by == handOrder && m.Order.RotateSeconds == 0 && !b.spared:
 		if n.staged.After(n.order.began) && time.Since(n.staged) < nightStageSeconds*second-noticeWithin {
 			n.wrong("B: a close beyond a stage", b)
 		}

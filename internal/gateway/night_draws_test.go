@@ -353,7 +353,7 @@ func (e *nightEvent) restartAGateway() {
 func (e *nightEvent) loseAState() {
 	y := e.breaker.yard
 	y.restart(true, e.lasts/2, func() {
-		e.tell("%v loses its state", y)
+		e.happens(func() { y.lostState = time.Now() }, "%v loses its state", y)
 		tooltest.Must(0, os.RemoveAll(filepath.Join(filepath.Dir(y.machine.path), "state")))
 	})
 }
@@ -400,17 +400,22 @@ func (e *nightEvent) stopACentre(meanwhile func()) {
 	})
 }
 
+func (e *nightEvent) blankDisk() {
+	clear(e.centre.disk)
+	e.lostDesk = time.Now()
+}
+
 func (e *nightEvent) restartACentre() {
 	e.stopACentre(func() {
 		if oneOf(e, false, false, true) {
-			e.happens(func() { clear(e.centre.disk) }, "the host of %v loses its disk", e.centre)
+			e.happens(e.blankDisk, "the host of %v loses its disk", e.centre)
 		}
 	})
 }
 
 func (e *nightEvent) moveADispatcher() {
 	e.stopACentre(func() {
-		e.happens(func() { clear(e.centre.disk) }, "a manifest moves %v to a new host", e.centre)
+		e.happens(e.blankDisk, "a manifest moves %v to a new host", e.centre)
 		e.sign(func(b *manifest.Body) {
 			b.Agents[nightYards+slices.Index(e.centres, e.centre)].Host = manifest.HostID(len(b.Hosts))
 			b.Hosts = append(b.Hosts, manifest.Host{Name: fmt.Sprint("host-", len(b.Hosts)), Key: siteKey.Public()})

@@ -22,6 +22,8 @@ type nightRecord struct {
 
 	// disturbed is when something last happened that takes time to reach a desk, and decided when a person last ordered or signed something.
 	disturbed, decided time.Time
+	// lostDesk is when a dispatcher last got a blank disk.
+	lostDesk time.Time
 	// faults counts those that are under way.
 	faults            int
 	sagging, misdated bool
@@ -54,6 +56,7 @@ func (o *nightOrder) mw() float64 { return float64(o.KW) / 1000 }
 type yardRecord struct {
 	// sagged is when its meter last began to ask for a shed, and calmed when it last ceased to.
 	sagged, calmed time.Time
+	lostState      time.Time
 }
 
 type breakerRecord struct {
@@ -208,8 +211,10 @@ func (n *night) openedByOrder() []*nightBreaker {
 }
 
 // shedByOrder reports whether a step has it off. One that a person has since taken hold of, or a reserve that is back at rest, may count either way.
+// So may one of which both its gateway and a desk have lost their records, since a crew may have closed and opened it for all that they can tell.
 func (b *nightBreaker) shedByOrder() bool {
-	return b.open && b.by == handOrder && b.heldByName.IsZero() && !b.rested
+	forgotten := b.yard.lostState.After(b.moved) && b.yard.night.lostDesk.After(b.moved)
+	return b.open && b.by == handOrder && b.heldByName.IsZero() && b.heldByHand.IsZero() && !b.rested && !forgotten
 }
 
 func (n *night) offByOrder() float64 {

@@ -164,7 +164,7 @@ func (n *night) onScreens(b *nightBreaker) bool {
 	})
 }
 
-// putAllRight has people mend the table, deploy it, and put each breaker as it should be by day.
+// putAllRight has people mend the table, and deploy it.
 func (n *night) putAllRight() {
 	n.tell("people put all right")
 	if n.has("unguarded") || n.has("south") {
@@ -186,17 +186,22 @@ func (n *night) putAllRight() {
 func (n *night) orderAtDawn() {
 	const mw, rotation = 2 * nightFeederMW, 30
 	var include []string
+	tie := n.breakers[nightTie]
 	_ = n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(0.0), StageS: nightStageSeconds}) // The next order is judged.
 	time.Sleep(3 * second)
 	n.happens(func() {
 		for _, b := range n.breakers {
-			if n.move(b, b.index == nightTie, handCrew); b.spared {
+			if b != tie || b.shedByOrder() {
+				n.move(b, false, handCrew)
+			}
+			if b.spared {
 				include = append(include, n.newest().Feeders[b.row].Name)
 			}
 		}
-		n.breakers[nightTie].rested = true
-	}, "SCADA puts all breakers as by day")
+	}, "SCADA closes all that has been shed")
 	time.Sleep(15 * second)
+	n.happens(func() { n.move(tie, true, handCrew) }, "SCADA opens the tie")
+	time.Sleep(3 * second)
 	err := n.give(n.centres[1], &qmeshv1.OrderRequest{Mw: new(mw), RotateS: rotation, StageS: nightStageSeconds, Include: include})
 	met := func() bool { return n.order.closes >= 2 && n.offByOrder() == mw }
 	for began := time.Now(); err == nil && !n.holds(met) && time.Since(began) < 3*rotation*second; {
