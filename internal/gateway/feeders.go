@@ -43,6 +43,8 @@ type feeder struct {
 	at int
 	// miswired is how the file's commands, contact or lockout differ from the row's, if they do.
 	miswired string
+	// unlisted is set if the gateway has rows, and none of this name. The breaker may have been renamed.
+	unlisted bool
 }
 
 // followTables takes up a new manifest's tables, and compares the file with them. It needs the gateway's lock.
@@ -71,6 +73,7 @@ func (g *Gateway) followTables() {
 	}
 	for _, o := range g.outputs {
 		if listed && !o.Level && o.feeder.of == nil {
+			o.feeder.unlisted = true
 			g.differs = append(g.differs, o.table()+": the table has no such feeder for this gateway")
 		}
 	}
@@ -165,7 +168,7 @@ func (g *Gateway) unsigned(o *output, t *switchgear.Task) string {
 	switch {
 	case t.Dispatched() && (o.raise == nil || (!trips && o.lower == nil)):
 		return "the file has no such command for it"
-	case o.feeder.of == nil && t.Dispatched() && trips && g.hasTable(t.Authority):
+	case o.feeder.of == nil && t.Dispatched() && trips && g.hasTable(t.Authority), o.feeder.unlisted && (!trips || t.EndsEvent):
 		return "the feeder table has no such feeder for this gateway"
 	case o.feeder.of == nil:
 		return ""

@@ -188,3 +188,29 @@ func TestBreakerWhoseRowHasOtherPointsHasNoPositionAndIsOnlyShed(t *testing.T) {
 		b.want(5*second, "trip=1", missed)
 	})
 }
+
+func TestBreakerThatTheTableHasRenamedIsOnlyShed(t *testing.T) {
+	onTable(t, dualUse, func(b *bench) {
+		b.sign(func(f *manifest.Feeder) { f.Name = "renamed" })
+		b.shed("trip=1")
+		b.automatic("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestRestoreLeavesAFeederThatAStepKeepsAgainAfterAFailedRelease(t *testing.T) {
+	onTable(t, dualUse, func(b *bench) {
+		b.turnOff()
+		b.with(func() { b.cutOff = true })
+		b.renew()
+		time.Sleep(time.Minute)
+		b.with(func() { b.cutOff = false })
+		b.renew(ours)
+		b.order("restore", "restore")
+		if time.Sleep(5 * second); len(b.sent()) > 0 {
+			t.Fatalf("it has sent %q", b.sent())
+		}
+		b.renew()
+		b.want(5*second, "shut=1", "")
+	})
+}

@@ -223,6 +223,7 @@ func (g *Gateway) loadState() {
 		}
 		o.since, o.PastUnread = g.started, g.needsPast()
 	}
+	g.noteKept()
 	for _, q := range g.questions {
 		if g.resumeWatch(q); slices.Contains(s.Sagging, q.name) {
 			q.meter.Inherit(g.started)

@@ -67,6 +67,21 @@ func (g *Gateway) enterSteps() {
 	for _, o := range g.outputs {
 		g.release(o)
 	}
+	g.noteKept()
+}
+
+// noteKept needs the gateway's lock.
+func (g *Gateway) noteKept() {
+	var keeps []string
+	seen := map[string]bool{}
+	for _, given := range slices.Backward(g.state.Orders) {
+		if given.Step && !given.Void && !given.Crossed && !seen[given.Authority] {
+			keeps, seen[given.Authority] = append(keeps, given.Keeps...), true
+		}
+	}
+	for _, o := range g.outputs {
+		o.Kept = slices.Contains(keeps, o.name)
+	}
 }
 
 // voidOutlived is voidFarOrders by a dispatcher's word, which also serves after a restart. Such steps then come again, and a voter would hold all others until their date.

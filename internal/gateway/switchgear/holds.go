@@ -43,7 +43,10 @@ func (o *Output) keptOpen(t *Task) bool {
 	if t.Step {
 		other = o.standing(func(t *Task) bool { return !t.Step })
 	}
-	return t.Kind == Restore && other != nil && o.Permit != nil && other.Expires.After(o.Permit.Shed)
+	if t.Kind != Restore || o.Permit == nil {
+		return false
+	}
+	return other != nil && other.Expires.After(o.Permit.Shed) || !t.Step && o.Kept && o.Permit.ByStep
 }
 
 // unreleased reports whether a step's trip has opened the output though it was withdrawn, and no step has let go of it since.

@@ -110,6 +110,8 @@ type Output struct {
 	PastUnread bool
 	// Recorded, unless it is zero, is a date before the start from which Tasks has every command that has left.
 	Recorded time.Time
+	// Kept is set if the newest step of some authority keeps it open. That step may follow a release that has not worked.
+	Kept bool
 	// Mover is nil until a breaker has been seen.
 	Mover *Mover
 	// Trips outlasts a restart, as TripsToStore returns it.
