@@ -65,3 +65,14 @@ So neither queues nor rates are the cause. By reading, a bare quorum waits for i
 
 Seed 68103 of `slow-mixed` had two late rounds of one authority. Droppers left its tree a bare quorum in a close vote. The opener waited for three ballots until 1.65 s, which left the 0.3 s that its last two rounds had needed, and the steps took 0.57.
 `usualSteps` should perhaps not count rounds from before a list. That was not tried. A standby then took over, and its first round needed a wide list.
+
+**Messages on a line that is declared truly.** A model-run test of real hosts had one pair of senders make every round late at 128 kbit/s. A segment held that line for half a second, at each of a round's six crossings.
+A segment, and a frame's least budget, now hold a declared line for 0.1 s, or are 1 KiB. That alone still saved 0 of 30 in time. By reading, small frames cost more than the brake's sixteenth, so bulk filled the modem's buffer.
+With 250 bytes a frame in all, 27 of 30 were in time. With the sixteenth and 200 more, all 30 were, in both runs. Lines over 655 kbit/s are as before.
+
+| Played, with messages of 2 kB; seeds 1 to 4 | In time before, of 12 | Now |
+| --- | --- | --- |
+| 96 kbit/s | 1, 1, 1, 2 | 11, 9, 10, 11 |
+| 128 kbit/s | 12, 12, 11, 11 | 12, 12, 12, 11 |
+
+The share of messages delivered fell by up to 4 points. `TestMessagesOnAThinLineLeaveMostRoundsTimeToSpare` shows the gain, and `TestMessagesOnAThinLineMakeNoRoundLate` is an expected failure for the rest, which was not traced.

@@ -90,7 +90,7 @@ func (c *Channel) fillWindows(now time.Duration) {
 			// The End's answers pass a full window, in place of the acknowledgement that would be sent anyway.
 			size := 0
 			if open {
-				size = min(maxSegment, max(w.window/4, leastWindow))
+				size = min(w.segment(), max(w.window/4, leastWindow))
 			}
 			i = len(out.flight)
 			if !open && !c.in.owesEcho() || !c.cutSegment(size) {
@@ -190,7 +190,7 @@ func (c *Channel) cutSegment(size int) bool {
 func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 	out := &c.out
 	end, size := first+1, len(out.flight[first].data)
-	for ; end < len(out.flight) && out.flight[end].lost() && size+len(out.flight[end].data) <= maxSegment; end++ {
+	for ; end < len(out.flight) && out.flight[end].lost() && size+len(out.flight[end].data) <= w.segment(); end++ {
 		size += len(out.flight[end].data)
 	}
 	p := packet{ask: askLater, first: out.base + uint64(first), segments: out.flight[first:end]}

@@ -83,6 +83,9 @@ func newWay(m *manifest.Manifest, path core.Path, window int, now time.Duration)
 	return w
 }
 
+// segment returns the largest that suits the way. A vote waits behind one on each thin line.
+func (w *way) segment() int { return core.BulkPiece(w.room, maxSegment) }
+
 // ticks is about what the hosts on a path add to a round trip, once they are busy.
 func ticks(path core.Path) time.Duration { return time.Duration(len(path)-1) * core.TickGap }
 

@@ -26,6 +26,8 @@ const (
 	declaredFrameTime = 25 * time.Millisecond
 	// TLS, TCP and IP add about one part in wrappingPart to a large frame.
 	wrappingPart = 16
+	// Where all frames are small, each also pays for a part-filled packet and its acknowledgement.
+	smallWrapping = 200
 )
 
 // brake keeps bulk a little below the rate of a slow link. Otherwise bulk fills
@@ -59,8 +61,10 @@ func (b *brake) mostBudget() int {
 	if b.declared == 0 {
 		return maxBudget
 	}
-	return max(minBudget, b.declared/int(time.Second/declaredFrameTime))
+	return max(b.leastBudget(), b.declared/int(time.Second/declaredFrameTime))
 }
+
+func (b *brake) leastBudget() int { return core.BulkPiece(b.declared, minBudget) }
 
 // asDeclared reports whether the last frame took about as long as the manifest says, on a line that is slow by that.
 func (b *brake) asDeclared(took time.Duration) bool {
@@ -75,11 +79,19 @@ func (b *brake) lasting(now time.Duration) int {
 	return max(1, int(1024*time.Second/b.lastingPerKiB))
 }
 
+// wrapping returns what the line carries for a frame, beside its bytes. Were that too little, bulk would fill the modem's buffer.
+func (b *brake) wrapping(bytes int) int {
+	if b.leastBudget() < minBudget {
+		return bytes/wrappingPart + smallWrapping
+	}
+	return bytes / wrappingPart
+}
+
 func (b *brake) wrote(now time.Duration, bytes int) {
 	b.written, b.last = b.written+bytes, bytes
 	var takes time.Duration
 	if b.declared > 0 {
-		takes = timeFor(bytes+bytes/wrappingPart, b.declared)
+		takes = timeFor(bytes+b.wrapping(bytes), b.declared)
 	}
 	if now < b.until {
 		takes = max(takes, b.perKiB*time.Duration(bytes)/1024*9/8)
