@@ -314,7 +314,10 @@ func (h hearing) begins(term holding) bool {
 	}
 	beganBefore := func(s standing, _ holding) bool { return s.intactIn != 0 && s.madeUpAt < h.newIn() }
 	heard := h.allAnswered(term) || (h.patient && h.takesPart(term.Agreement) && h.isFounder())
-	return heard && term.IsQuorum(h.members(term, anyWord)) && h.members(term, beganBefore).Count() == 0
+	founders := membersWhere(term.Agreement, func(host core.HostID) bool { // A readmitted machine has never run, however old the authority is.
+		return !h.silent(host) && h.words[host].sealed >= term.sealedAt && h.env.Chain.Continues(host, term.Manifest.Hosts[host].Key)
+	})
+	return heard && term.IsQuorum(founders) && h.members(term, beganBefore).Count() == 0
 }
 
 // mayBeFirstStart reports whether this host's disk was new at its start, and it knows of nothing that was saved before then.

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -126,4 +128,33 @@ func TestMarkOfALeftForcedTermHidesNoTallyOfTheKeptBranch(t *testing.T) {
 	}
 	w.leave(common, moveTo(1, true))
 	w.wantWhole(kept, 4, 5, 6, 7)
+}
+
+func TestReadmittedMachinesDoNotPassForTheFirstTermsFounders(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, layout(6, 5))
+	slot := w.save()
+	id := w.idOf(slot)
+	for _, h := range w.Hosts[:5] {
+		h.Crash()
+	}
+	w.Run(10 * period)
+	w.installAt(5, func(b *manifest.Body) {
+		readmit(b, 0, 1, 2, 3)
+		b.Authorities[0].ForcedFrom = w.slot() + 2
+	})
+	for _, h := range w.Hosts[:4] {
+		h.Unmake()
+		h.Signer, h.Chain = sim.Cheap.NewSigner(keys.Seed{100, byte(h.ID)}), w.Hosts[5].Chain
+		h.Start()
+	}
+	w.Run(time.Minute)
+	w.dated = true
+	w.saveAt(0, "next")
+	if got := w.read(0, slot); got.State == history.Empty {
+		t.Error("the saved slot reads empty")
+	}
+	w.wantNotSavedAgain(0, id, slot)
+	w.Hosts[4].Start()
+	w.wantWhole(slot, 0, 1, 2, 3)
 }
