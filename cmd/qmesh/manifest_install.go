@@ -33,7 +33,7 @@ func newManifestInstallCommand() *cobra.Command {
 	down := command.Flags().Bool("mesh-is-down", false, "give the host a switch of releases unchecked, since no host runs at which to publish it")
 	var consent leavingConsent
 	command.Flags().BoolVar(&consent.dropMessages, "drop-messages", false, "with --leave-branch, let the host drop its messages if the left branch had other agents or keys")
-	command.Flags().StringArrayVar(&consent.trustAgain, "trust-again", nil, "with --leave-branch, a host, agent or operator that the left branch shut out by mistake")
+	command.Flags().StringArrayVar(&consent.trustAgain, "trust-again", nil, "with --leave-branch, a host, agent, operator or feeder that the left branch shut out by mistake")
 	command.Flags().StringVar(&consent.archive, "archive", "", "with --leave-branch, the `folder` of an archive with the tallies that the left branch's own terms have saved")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		held, err := chainIfAny(*folder)

@@ -211,6 +211,35 @@ func TestNoBranchIsLeftThatAloneHasRetiredAnAgent(t *testing.T) {
 	})
 }
 
+func TestNoBranchIsLeftThatAloneHasTakenARightAway(t *testing.T) {
+	tooltest.Slow(t)
+	type change = func(*manifest.Draft)
+	retire := func(retired bool) change { return func(d *manifest.Draft) { d.Agents[3].Retired = retired } }
+	hosttest.Test(t, func(t *testing.T) {
+		for want, changes := range map[string][]change{
+			`agent "logger"`:      {retire(true), retire(false)},
+			`"clerk" to propose`:  {func(d *manifest.Draft) { d.Authorities[0].Proposers = []manifest.AgentID{0} }},
+			`dispatcher "a"`:      {func(d *manifest.Draft) { d.Grants[0].LimitKW, d.Grants[0].AloneKW = 10, 10 }},
+			`"Hospital" by order`: {func(d *manifest.Draft) { d.Feeders[0].Ordered = false }},
+			`gateway "logger"`:    {func(d *manifest.Draft) { d.Feeders[0].Gateways = []manifest.AgentID{1} }},
+		} {
+			body := sim.Layout("a-b")
+			body.Agents = append(body.Agents, manifest.Agent{Name: "clerk"}, manifest.Agent{Name: "logger", Host: 1})
+			body.Authorities[0].Proposers = []manifest.AgentID{0, 2}
+			body.Grants = []manifest.Grant{{Rotation: time.Minute, LimitKW: 100, AloneKW: 100}}
+			body.Feeders = []manifest.Feeder{{Name: "Hospital", Substation: "north", Device: "rtu", Gateways: []manifest.AgentID{1, 3}, UsualKW: 50, Ordered: true}}
+			if len(changes) == 2 {
+				body.Feeders = nil
+			}
+			mesh := hosttest.New(t, body)
+			folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", append([]change{noChange}, changes...)...)
+			tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", changes...)...))
+			wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), want)
+			leave(t, mesh, folder, right)
+		}
+	})
+}
+
 func TestNoBranchIsLeftThatAloneKnowsWhereRoundsOrMessagesAre(t *testing.T) {
 	hosttest.Test(t, func(t *testing.T) {
 		for want, change := range map[string]func(*manifest.Draft){

@@ -74,37 +74,41 @@ func (f Fork) keepsHolder(name string, held ...keys.Public) bool {
 	})
 }
 
-// CheckKeys refuses to trust a host, an agent or an operator's key again that only the left branch has shut out, unless it is among the meant.
+// CheckKeys refuses to give back a key, a credential or a right that only the left branch has taken away, unless its holder is among the meant.
 func (f Fork) CheckKeys(meant []string) error {
 	history, err := f.since(f.Left)
 	if err != nil {
 		return err
 	}
 	left, kept := f.Left.Latest(), f.Kept.Latest()
-	refuse := func(whose, name string) {
+	refuse := func(what, name string) {
 		if !slices.Contains(meant, name) {
 			meant = append(slices.Clip(meant), name)
-			err = errors.Join(err, fmt.Errorf("only the branch that is left has shut out the key of %s: first do that on the kept one, and install that manifest too; "+
-				"or add --trust-again %q", whose, name))
+			err = errors.Join(err, fmt.Errorf("only the branch that is left has %s: first do that on the kept one, and install that manifest too; "+
+				"or add --trust-again %q", what, name))
 		}
 	}
 	for at, host := range left.Hosts {
 		id := manifest.HostID(at)
 		if slices.ContainsFunc(keysOf(history, id), func(key keys.Public) bool { return !left.Trusts(id, key) && f.comesBack(id, key) }) {
-			refuse(strconv.Quote(host.Name), host.Name)
+			refuse("shut out the key of "+strconv.Quote(host.Name), host.Name)
 		}
 	}
 	for at, agent := range left.Agents {
+		if f.revivesCredential(history, at) {
+			refuse("shut out the key of agent "+strconv.Quote(agent.Name), agent.Name)
+		}
+	}
+	for _, r := range f.regained(history) {
 		// One that went with its host comes back with it.
-		if id, named := kept.AgentByName(agent.Name); named && !kept.Agents[id].Retired && agent.Retired && left.Active(agent.Host) &&
-			(at >= len(f.Common.Agents) || !f.Common.Agents[at].Retired) {
-			refuse("agent "+strconv.Quote(agent.Name), agent.Name)
+		if id, named := left.AgentByName(r.name); !named || left.Active(left.Agents[id].Host) {
+			refuse("taken away "+r.what, r.name)
 		}
 	}
 	for _, m := range history {
 		for at, key := range m.Operators {
 			if slices.Contains(kept.Operators, key) && !slices.Contains(left.Operators, key) {
-				refuse("operator "+m.OperatorAt(at), key.String())
+				refuse("shut out the key of operator "+m.OperatorAt(at), key.String())
 			}
 		}
 	}
