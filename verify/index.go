@@ -8,14 +8,16 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 // index is an archive's index. If it has a signature, that has been checked.
 type index struct {
 	*qmeshv1.ArchiveIndex
-	signer string
-	date   time.Time
+	archiveindex.Signing
+	signer, digest string
+	chain          *manifest.Chain
 }
 
 func (n *Network) index(message *qmeshv1.ArchiveIndex) (*index, error) {
@@ -23,18 +25,19 @@ func (n *Network) index(message *qmeshv1.ArchiveIndex) (*index, error) {
 		// Format version 2 signed no index. Only what it could say is read.
 		return &index{ArchiveIndex: &qmeshv1.ArchiveIndex{Rounds: message.GetRounds(), Proofs: message.GetProofs(), Twins: message.GetTwins()}}, nil
 	}
-	signer, date, err := archiveindex.Verify(n.chain, message)
+	signing, err := archiveindex.Verify(n.chain, message)
 	if err != nil {
 		return nil, verdict("the index", err)
 	}
-	return &index{message, n.chain.Latest().Hosts[signer].Name, date}, nil
+	digest := archiveindex.Digest(message)
+	return &index{message, signing, n.chain.Latest().Hosts[signing.Host].Name, string(digest[:]), n.chain}, nil
 }
 
 // signed returns the signed indexes, oldest first.
 func (a *Archive) signed() []*index {
 	signed := slices.DeleteFunc(slices.Clone(a.indexes), func(x *index) bool { return x.GetSignature() == nil })
 	slices.SortStableFunc(signed, func(x, y *index) int {
-		return cmp.Or(cmp.Compare(x.GetNumber(), y.GetNumber()), x.date.Compare(y.date))
+		return cmp.Or(cmp.Compare(x.GetNumber(), y.GetNumber()), x.Date.Compare(y.Date))
 	})
 	return signed
 }
@@ -72,7 +75,7 @@ func (a *Archive) listed() map[fileName]*qmeshv1.ArchivedFile {
 // LastSigned returns the date of the newest signed index.
 func (a *Archive) LastSigned() (date time.Time) {
 	for _, x := range a.signed() {
-		date = x.date
+		date = x.Date
 	}
 	return date
 }
@@ -141,8 +144,7 @@ func (a *Archive) Unlisted() (unlisted []*qmeshv1.SlotRange) {
 func (a *Archive) Unindexed() bool {
 	signed, held := a.signed(), map[string]bool{"": true}
 	for _, x := range signed {
-		digest := archiveindex.Digest(x.ArchiveIndex)
-		held[string(digest[:])] = true
+		held[x.digest] = true
 	}
 	if len(signed) > 0 {
 		return slices.ContainsFunc(signed, func(x *index) bool { return !held[string(x.GetPrevious())] })
@@ -173,6 +175,7 @@ func (a *Archive) checkSigned(i *Inventory, only string) {
 		}
 	}
 	lack(a.Altered(), "their file has been changed")
+	lack(a.Outdated(), "a manifest that its signer had not seen has replaced that key, or forced other voters in. Run `qmesh archive` again")
 	lack(a.Lost(func(covers *qmeshv1.SlotRange) bool { return held[nameOf(covers)] }), "their file is gone")
 	for _, r := range a.Unlisted() {
 		if only == "" || only == r.GetAuthority() {
@@ -184,7 +187,7 @@ func (a *Archive) checkSigned(i *Inventory, only string) {
 			i.Signers = append(i.Signers, x.signer)
 		}
 	}
-	i.FirstSigned, i.LastSigned = signed[0].date.UTC(), signed[len(signed)-1].date.UTC()
+	i.FirstSigned, i.LastSigned = signed[0].Date.UTC(), signed[len(signed)-1].Date.UTC()
 	i.Unvouched = append(i.Unvouched, fmt.Sprintf("that it holds every proof and twin alarm, or was not cut back to an earlier run. Its indexes were signed from %s to %s, by %q: check that these are your first and last runs",
 		formatTime(i.FirstSigned), formatTime(i.LastSigned), i.Signers))
 }

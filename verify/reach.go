@@ -9,15 +9,15 @@ import (
 func (a *Archive) reachOf(c *Coverage) time.Time {
 	reach := c.End
 	for _, x := range a.signed() {
-		if a.retired[c.Authority] && slices.Contains(x.GetComplete(), c.Authority) && x.date.After(reach) {
-			reach = x.date.UTC()
+		if a.retired[c.Authority] && slices.Contains(x.GetComplete(), c.Authority) && x.vouchesUntil().After(reach) {
+			reach = x.vouchesUntil().UTC()
 		}
 	}
 	return reach
 }
 
 func (a *Archive) noteReach(i *Inventory) {
-	i.Reaches = i.LastSigned
+	i.Reaches = a.VouchedUntil().UTC()
 	for _, c := range i.Rounds {
 		if reach := a.reachOf(c); reach.Before(i.Reaches) {
 			i.Reaches = reach
@@ -31,7 +31,7 @@ func (a *Archive) demandThrough(i *Inventory, through time.Time) {
 			i.lack("the rounds of authority %q from %s to %s", c.Authority, formatTime(reach), formatTime(through))
 		}
 	}
-	if i.LastSigned.Before(through) {
-		i.lack("an index that was signed at %s or later. Either `qmesh archive` has not run since, or the folder was cut back to an earlier run", formatTime(through))
+	if a.VouchedUntil().Before(through) {
+		i.lack("an index that was signed at %s or later, by a key that was still in use. Either `qmesh archive` has not run since, or the folder was cut back to an earlier run", formatTime(through))
 	}
 }

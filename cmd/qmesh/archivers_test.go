@@ -30,11 +30,14 @@ type pruning struct {
 	t *testing.T
 }
 
-func startPruning(t *testing.T) pruning {
+func startPruning(t *testing.T, changes ...func(*manifest.Body)) pruning {
 	body := sim.Layout("a-b b-c c-d d-a e-a f-b")
 	main := &body.Authorities[0]
 	main.Voters, main.Period, main.Deadline = main.Voters[:4], 100*time.Millisecond, 5*time.Second
 	body.Archivers, body.Issued = []manifest.HostID{4, 5}, time.Now()
+	for _, change := range changes {
+		change(&body)
+	}
 	mesh, hosts := hosttest.New(t, body), strings.Fields("a b c d e f")
 	for _, host := range hosts {
 		tooltest.Must(0, os.WriteFile(mesh.Folder(host).ConfigFile(), []byte("archive_keep_s = 1\n"), 0o600))
@@ -45,8 +48,10 @@ func startPruning(t *testing.T) pruning {
 	return pruning{mesh, t}
 }
 
-func (p pruning) save(id string, validFor time.Duration) {
-	proposer := p.Agent("a")
+func (p pruning) save(id string, validFor time.Duration) { p.saveAt("a", id, validFor) }
+
+func (p pruning) saveAt(host, id string, validFor time.Duration) {
+	proposer := p.Agent(host)
 	motion := &client.Proposal{Authority: "main", Id: tooltest.Must(proposer.Dated(p.t.Context(), "main", id)), Options: []string{"shed", "hold"}, ValidForMs: uint32(validFor.Milliseconds())}
 	if result, err := proposer.Decide(hosttest.Context(p.t), motion); result.GetState() != client.Saved {
 		p.t.Fatal(err)

@@ -39,6 +39,9 @@ Exit status: 0 the list is whole, 1 it may lack what is named on standard error,
 		if err != nil {
 			return err
 		}
+		if list.Trusted, err = trust.trusted(); err != nil {
+			return err
+		}
 		list.Past = list.To.Before(time.Now())
 		if dir != "" {
 			list.OpenEnded = from == "" && to == ""

@@ -49,6 +49,9 @@ Exit status: 0 the report is whole, 1 it may lack what it names, 2 an error.`,
 		if list.From, list.To, err = parseDates(since, until, time.Now()); err != nil {
 			return errors.New(strings.Replace(err.Error(), "--from", "--since", 1))
 		}
+		if list.Trusted, err = trust.trusted(); err != nil {
+			return err
+		}
 		list.Past = list.To.Before(time.Now())
 		q := &incident.Inquiry{Host: args[0], Rounds: list}
 		if dir != "" {

@@ -172,15 +172,21 @@ func (v *verifier) open(offered [][]byte) (*verify.Network, error) {
 	if len(v.manifests) == 0 {
 		return nil, errors.New("say which network you trust: --network with the identity that `qmesh manifest install` or `qmesh init` printed, or --manifest with a file from a host's manifests folder")
 	}
-	trusted := make([][]byte, len(v.manifests))
+	trusted, err := v.trusted()
+	if err != nil {
+		return nil, err
+	}
+	return verify.OpenTrusting(trusted, offered)
+}
+
+func (v *verifier) trusted() (files [][]byte, err error) {
+	files = make([][]byte, len(v.manifests))
 	for i, path := range v.manifests {
-		var err error
-		trusted[i], err = readWhole(path)
-		if err != nil {
+		if files[i], err = readWhole(path); err != nil {
 			return nil, err
 		}
 	}
-	return verify.OpenTrusting(trusted, offered)
+	return files, nil
 }
 
 // lacks says why genuine findings are not what was asked for.

@@ -28,13 +28,15 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 	if n := len(r.Msg.GetOutcomes()); n > MaxPrune {
 		return nil, refuse(connect.CodeInvalidArgument, "one call shows at most %d outcomes, not %d", MaxPrune, n)
 	}
-	unshown := func(l *history.Log) []core.Stretch { return l.Rows(l.FirstUnshown(), len(r.Msg.GetOutcomes())+1) }
+	begins := r.Msg.GetMore() && len(r.Msg.GetOutcomes()) == 0
+	unshown := func(l *history.Log) []core.Stretch { return l.Rows(s.pruning[l], len(r.Msg.GetOutcomes())+1) }
 	if err := s.warm(ctx, r.Msg.GetAuthority(), unshown); err != nil {
 		return nil, err
 	}
 	var id manifest.AuthorityID
 	var chain *manifest.Chain
 	var held []round.Result
+	var from, shownBefore uint64
 	err := s.do(ctx, func(n *node.Node) (err error) {
 		chain = n.Env.Chain
 		id, err = findAuthority(chain.Latest(), r.Msg.GetAuthority())
@@ -44,9 +46,13 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 		if slices.Contains(chain.Latest().Archivers, n.Env.Self) {
 			return refuse(connect.CodeFailedPrecondition, "this host is an archiver, and keeps every outcome")
 		}
-		held = n.Rounds.History.Unshown(id, len(r.Msg.GetOutcomes())+1)
+		log := n.Rounds.History.Log(id)
+		if from, shownBefore = s.pruning[log], log.Shown(); begins || from == 0 {
+			from = log.FirstToShow()
+		}
+		held = n.Rounds.History.ToShow(id, from, len(r.Msg.GetOutcomes())+1)
 		keep := time.Duration(min(r.Msg.GetKeepMs(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
-		if at := slices.IndexFunc(held, func(r round.Result) bool { return keep > 0 && n.Rounds.History.Log(id).Age(r.Slot) <= keep }); at >= 0 {
+		if at := slices.IndexFunc(held, func(r round.Result) bool { return keep > 0 && log.Age(r.Slot) <= keep }); at >= 0 {
 			held = held[:at]
 		}
 		return nil
@@ -58,15 +64,22 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	below = max(below, from)
+	if at := slices.IndexFunc(held, func(r round.Result) bool { return r.Slot >= below && r.Slot < shownBefore }); at >= 0 && !r.Msg.GetMore() {
+		unarchived = held[at].Slot // The archive ends earlier than it did.
+	}
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.PruneResponse, error)) {
-		response := &qmeshv1.PruneResponse{UnarchivedSlot: unarchived, ShownBelow: n.Rounds.History.Show(id, below)}
+		log := n.Rounds.History.Log(id)
+		response := &qmeshv1.PruneResponse{UnarchivedSlot: unarchived, ShownBelow: min(below, n.Rounds.History.Show(id, below))}
+		delete(s.pruning, log)
 		switch {
-		case response.ShownBelow < below && n.Rounds.History.Log(id).NeverCompared():
+		case response.ShownBelow < below && log.NeverCompared():
 			done(nil, refuse(connect.CodeFailedPrecondition, "this host is still copying the history of %q, so it cannot tell whether the archive holds all of it: "+
 				"`qmesh status` names the hosts that it waits for. Bring those back or revoke them, and archive again", r.Msg.GetAuthority()))
 		case response.ShownBelow < below:
 			done(nil, refuse(connect.CodeFailedPrecondition, "this host's clock has jumped, or it was down, and it cannot tell yet that all slots up to %d have passed", below-1))
 		case r.Msg.GetMore():
+			s.pruning[log] = below
 			done(response, nil)
 		default:
 			n.Rounds.History.Prune(id, below, func(deleted int) {

@@ -91,7 +91,8 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 
 func readMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result {
 	message := resultMessage(n, r, evidence)
-	message.Stranded = r.Record == nil && n.Rounds.History.Log(r.Authority).Stranded(r.Slot)
+	log := n.Rounds.History.Log(r.Authority)
+	message.Stranded, message.Unnamed = r.Record == nil && log.Stranded(r.Slot), log.MayHide(r)
 	return message
 }
 
@@ -182,7 +183,8 @@ func heldSlots(n *node.Node, r *qmeshv1.ListSlotsRequest, count int) (*qmeshv1.L
 	if err != nil {
 		return nil, err
 	}
-	list := &qmeshv1.ListSlotsResponse{ArchivedBelow: n.Rounds.History.Log(id).ArchivedBelow()}
+	log := n.Rounds.History.Log(id)
+	list := &qmeshv1.ListSlotsResponse{ArchivedBelow: log.ArchivedBelow(), UnnamedSlot: log.LastUnnamed(r.GetFromSlot())}
 	for _, result := range n.Rounds.Known(id, r.GetFromSlot(), count) {
 		list.Slots = append(list.Slots, readMessage(n, &result, r.GetEvidence()))
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -102,11 +103,13 @@ type Server struct {
 	described  comebacks
 	senders    senders
 	successors successors
+	// pruning holds how far each run of Prune that is under way has shown its archive.
+	pruning map[*history.Log]uint64
 }
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
-	s := &Server{loop: loop, sure: make(chan struct{}), readable: make(chan struct{}), shares: newShares(), troubles: map[string]string{}}
+	s := &Server{loop: loop, sure: make(chan struct{}), readable: make(chan struct{}), shares: newShares(), troubles: map[string]string{}, pruning: map[*history.Log]uint64{}}
 	s.exchanges.open, s.described = map[manifest.AgentID][]*openExchange{}, comebacks{}
 	s.senders.latest, s.successors = map[manifest.AgentID]sender{}, successors{}
 	s.keyFile.folder, s.keyFile.secret = folder, secret

@@ -58,21 +58,35 @@ func Body(digest keys.Hash, date time.Time) []byte {
 	return w
 }
 
-// Verify returns who signed an index, and when by that host's clock.
-func Verify(chain *manifest.Chain, index *qmeshv1.ArchiveIndex) (signer manifest.HostID, date time.Time, err error) {
+// Signing says which host signed an index, under which manifest, and when by its own clock.
+type Signing struct {
+	Host     manifest.HostID
+	Manifest uint64
+	Date     time.Time
+	// Replaced is set if the key is out of use, which it has been since ReplacedAt at the earliest.
+	Replaced   bool
+	ReplacedAt time.Time
+}
+
+// Verify checks an index's signature.
+func Verify(chain *manifest.Chain, index *qmeshv1.ArchiveIndex) (Signing, error) {
 	s, err := signing.DecodeStatement(index.GetSignature(), Purpose)
-	if err == nil {
-		_, err = s.Verify(chain)
-	}
 	if err != nil {
-		return 0, date, err
+		return Signing{}, err
+	}
+	key, err := s.Verify(chain)
+	if err != nil {
+		return Signing{}, err
 	}
 	var digest keys.Hash
 	r := wire.NewReader(s.Body)
 	r.Fill(digest[:])
-	date = time.UnixMilli(r.Int())
+	signed := Signing{Host: s.Host, Manifest: s.Manifest, Date: time.UnixMilli(r.Int()), Replaced: !chain.Latest().Trusts(s.Host, key)}
 	if r.Finish() != nil || digest != Digest(index) {
-		return 0, date, errors.New("it was changed after it was signed")
+		return Signing{}, errors.New("it was changed after it was signed")
 	}
-	return s.Host, date, nil
+	if signed.Replaced {
+		signed.ReplacedAt = replacedAt(chain, s.Host, key, s.Manifest)
+	}
+	return signed, nil
 }

@@ -76,7 +76,7 @@ func (w *Writer) reachBack(ctx context.Context, p *Progress, authority string, s
 	return w.fillGap(ctx, p, &qmeshv1.SlotRange{Authority: authority, FromSlot: from, BelowSlot: first}, true)
 }
 
-// meshHoldsBelow reports whether there is an outcome below a slot: this host's oldest, the voters' oldest, or the last that the index calls missing.
+// meshHoldsBelow reports whether there is an outcome below a slot: this host's oldest, the voters' oldest, one that no motion names, or the last that the index calls missing.
 func (w *Writer) meshHoldsBelow(ctx context.Context, authority string, below uint64) (bool, error) {
 	_, misdatedBelow := founded(w.chain, authority)
 	held, err := w.host.firstHeld(ctx, authority, max(1, misdatedBelow))
@@ -87,7 +87,11 @@ func (w *Writer) meshHoldsBelow(ctx context.Context, authority string, below uin
 	if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return false, err
 	}
-	slots := []uint64{extent.GetOldestSlot()}
+	unnamed, err := w.host.lastUnnamed(ctx, authority, below)
+	if err != nil {
+		return false, err
+	}
+	slots := []uint64{extent.GetOldestSlot(), unnamed}
 	for _, r := range archiveindex.Of(w.index.GetMissing(), authority) {
 		if r.GetFromSlot() == 0 {
 			slots = append(slots, r.GetBelowSlot()-1)
@@ -106,9 +110,15 @@ func (w *Writer) meshHoldsBelow(ctx context.Context, authority string, below uin
 
 // oldest returns the oldest slot that the mesh holds, and the slot below which it has lost rounds to pruning. held is the host's own oldest, or nil.
 func (w *Writer) oldest(ctx context.Context, authority string, held *qmeshv1.Result) (from, missingBelow uint64, err error) {
+	var before uint64
+	if held != nil {
+		if before, err = w.host.roundBefore(ctx, held); err != nil {
+			return 0, 0, err
+		}
+	}
 	extent, err := w.host.extent(ctx, authority)
 	switch unanswered := connect.CodeOf(err) == connect.CodeFailedPrecondition; {
-	case unanswered && held != nil && previous(held) == 0 && !w.overrides.precede(held.GetSlot()):
+	case unanswered && held != nil && before == 0 && !w.overrides.precede(held.GetSlot()):
 		return held.GetSlot(), 0, nil
 	case unanswered:
 		return 0, 0, fmt.Errorf("%w: this host does not hold the first round, and no quorum of the voters has answered. --from begins at a slot of your choice", ErrNoStart)
@@ -120,7 +130,7 @@ func (w *Writer) oldest(ctx context.Context, authority string, held *qmeshv1.Res
 		from = min(from, held.GetSlot())
 	}
 	if held != nil && held.GetSlot() < missingBelow {
-		missingBelow = min(previous(held)+1, held.GetSlot())
+		missingBelow = min(before+1, held.GetSlot())
 	}
 	m := w.chain.Latest()
 	if from, missingBelow, err = w.host.followBack(ctx, m, authority, from, missingBelow, 0); err != nil || missingBelow == 0 {

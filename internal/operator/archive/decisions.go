@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -36,6 +37,8 @@ type Decisions struct {
 	Authorities []string
 	// Open returns the network of some manifests, if it is the trusted one.
 	Open func(manifests [][]byte) (*verify.Network, error)
+	// Trusted holds the manifests that Open trusts, if any. They may be newer than the source's.
+	Trusted [][]byte
 	// Lacks is set to what the list may be missing, in plain words.
 	Lacks []string
 	// Unvouched is set to a sentence if the source cannot show whether anything is missing.
@@ -120,6 +123,24 @@ func (d *Decisions) wanted(m *manifest.Manifest) (authorities []*manifest.Author
 		authorities = slices.DeleteFunc(authorities, d.Skips)
 	}
 	return authorities, nil
+}
+
+// noteUnseen names the rounds that the trusted manifests allow, and of which a source with none after a given number cannot know.
+func (d *Decisions) noteUnseen(number uint64, offered [][]byte) error {
+	if len(d.Trusted) == 0 {
+		return nil
+	}
+	chain, err := manifest.NewChainTrusting(keys.Standard, d.Trusted, offered)
+	if err != nil {
+		return err
+	}
+	for id := range chain.Latest().Authorities {
+		if a := &chain.Latest().Authorities[id]; len(d.Authorities) == 0 || slices.Contains(d.Authorities, a.Name) {
+			from := archiveindex.UnseenFrom(chain, manifest.AuthorityID(id), number)
+			d.lack(a, from, endOfTime, fmt.Sprintf("the source has no manifest after %d, and has not heard of their voters", number))
+		}
+	}
+	return nil
 }
 
 // slots returns the slots in which a listed round may have been opened.

@@ -22,12 +22,15 @@ func (d *Decisions) FromArchive(out io.Writer, dir string) error {
 	if err != nil {
 		return err
 	}
-	newest, err := d.newestManifest(f)
+	newest, offered, err := d.newestManifest(f)
 	if err != nil {
 		return err
 	}
 	authorities, err := d.wanted(newest)
 	if err != nil {
+		return err
+	}
+	if err := d.noteUnseen(newest.Number, offered); err != nil {
 		return err
 	}
 	d.table = NewTable(out, columns...)
@@ -38,6 +41,7 @@ func (d *Decisions) FromArchive(out io.Writer, dir string) error {
 		}
 		d.lackAll(a, lost, "their file is gone")
 		d.lackAll(a, f.files.Altered(), "their file was changed after its index was signed")
+		d.lackAll(a, f.files.Outdated(), "their index was signed by a key that has been replaced, or by a host that had not heard of their voters")
 		d.lackAll(a, f.files.Unlisted(), "no signed index lists their file")
 		d.lackAll(a, f.newest.GetMissing(), "the mesh no longer had them for this archive")
 		d.lackAll(a, f.newest.GetStranded(), "these slots were still open at the last run")
@@ -81,37 +85,38 @@ func (d *Decisions) lackAll(a *manifest.Authority, ranges []*qmeshv1.SlotRange, 
 	}
 }
 
-func (d *Decisions) newestManifest(f *folder) (newest *manifest.Manifest, err error) {
+// newestManifest also returns the files that it came with.
+func (d *Decisions) newestManifest(f *folder) (newest *manifest.Manifest, offered [][]byte, err error) {
 	paths, err := archivedir.SignedIndexes(f.dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(f.series) == 0 {
-		return nil, fmt.Errorf("%s holds no rounds written by `qmesh archive`", f.dir)
+		return nil, nil, fmt.Errorf("%s holds no rounds written by `qmesh archive`", f.dir)
 	}
 	paths = paths[max(0, len(paths)-1):]
 	for _, s := range f.series {
 		files := slices.Concat(s.late, s.rounds)
 		paths = append(paths, files[len(files)-1].path)
 	}
-	newest = newestWhole(f.judge.Export())
+	newest, offered = newestWhole(f.judge.Export()), f.judge.Export().GetManifests()
 	for _, path := range paths {
 		bundle, err := verify.ReadFile(path)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		chain, err := d.chain(bundle)
 		if errors.Is(err, verify.ErrCannotJudge) && newest != nil { // Its excerpt needs the export, as the judge knows.
 			continue
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
 		if newest == nil || chain.Latest().Number > newest.Number {
-			newest = chain.Latest()
+			newest, offered = chain.Latest(), bundle.GetManifests()
 		}
 	}
-	return newest, nil
+	return newest, offered, nil
 }
 
 func (d *Decisions) addFiles(f *folder, a *manifest.Authority) error {
@@ -162,7 +167,7 @@ func (d *Decisions) addFiles(f *folder, a *manifest.Authority) error {
 	}
 	end := c.Below
 	if complete && a.Retired { // It had no later round by the last run, but may have come back since.
-		end = max(end, a.SlotAt(f.files.LastSigned()))
+		end = max(end, a.SlotAt(f.files.VouchedUntil()))
 	}
 	if f.files.LastSigned().IsZero() && !d.OpenEnded {
 		d.lack(a, max(c.From, c.Last+1), end, "neither a signed index nor a later motion shows that there were none")

@@ -41,6 +41,8 @@ type hostList struct {
 	overrides overrides
 	// unsure is the first and the last of a run of slots in one state that is no outcome, and not empty either.
 	unsure []*qmeshv1.Result
+	// unnamed is set if no motion can show that those were empty.
+	unnamed bool
 }
 
 // FromHost lists the decisions that a host holds, or can fetch through the mesh.
@@ -59,6 +61,9 @@ func (d *Decisions) FromHost(ctx context.Context, out io.Writer, agent qmeshv1co
 		if err = l.addAll(ctx); err != nil {
 			break
 		}
+	}
+	if err == nil {
+		err = d.noteUnseen(s.chain.Latest().Number, s.export.GetManifests())
 	}
 	return cmp.Or(err, d.table.Flush()) // Even a list that fails ends with a whole row.
 }
@@ -120,13 +125,13 @@ func (l *hostList) addAll(ctx context.Context) error {
 // askArchivers widens the voters' extent by what the archivers hold of some slots.
 // It begins at the end of those slots if there is a round near it, since years of rounds may have come after.
 func (l *hostList) askArchivers(ctx context.Context, extent *qmeshv1.ListSlotsResponse, from, below uint64) error {
-	pruned := min(extent.GetArchivedBelow(), extent.GetOldestSlot())
+	pruned := min(extent.GetArchivedBelow(), extent.GetOldestSlot()+1) // A round that is about to be pruned leads back too.
 	for _, start := range slices.Compact([]uint64{min(below, pruned), pruned}) {
 		oldest, missingBelow, err := l.host.followBack(ctx, l.chain.Latest(), l.a.Name, extent.GetOldestSlot(), start, from)
 		if err != nil {
 			return err
 		}
-		if oldest == extent.GetOldestSlot() {
+		if oldest == extent.GetOldestSlot() && missingBelow == start {
 			continue
 		}
 		if missingBelow > 0 && missingBelow <= from {
@@ -221,7 +226,7 @@ func (l *hostList) inArchived() bool {
 }
 
 func (l *hostList) note(slot *qmeshv1.Result) {
-	if l.inArchived() && l.overrides.noRoundSince(l.unsure[0], slot) {
+	if l.inArchived() && !l.unnamed && l.overrides.noRoundSince(l.unsure[0], slot) {
 		l.unsure = nil
 	}
 	decided := len(slot.GetEvidence()) > 0
@@ -232,7 +237,7 @@ func (l *hostList) note(slot *qmeshv1.Result) {
 		l.noteUnsure()
 	}
 	if !decided && slot.GetState() != client.Empty && (slot.GetState() != client.Open || l.Past) {
-		l.unsure = append(l.unsure[:min(len(l.unsure), 1)], slot)
+		l.unsure, l.unnamed = append(l.unsure[:min(len(l.unsure), 1)], slot), l.unnamed || slot.GetUnnamed()
 	}
 }
 
@@ -240,5 +245,5 @@ func (l *hostList) noteUnsure() {
 	if len(l.unsure) > 0 {
 		l.lack(l.a, l.unsure[0].GetSlot(), l.unsure[len(l.unsure)-1].GetSlot()+1, l.unsure[0].GetReason())
 	}
-	l.unsure = nil
+	l.unsure, l.unnamed = nil, false
 }

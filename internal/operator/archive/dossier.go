@@ -92,7 +92,9 @@ func (d *Dossier) doubtIndexes(indexes *verify.Archive, host string, until time.
 		d.Lacks = append(d.Lacks, "proofs, since the archive has no signed index that lists them")
 		return
 	}
-	if d.Taken.Before(until) {
+	if vouched := indexes.VouchedUntil(); vouched.Before(d.Taken) {
+		d.Lacks = append(d.Lacks, fmt.Sprintf("all that came after %s UTC, when the key that signed the last index was replaced", vouched.UTC().Format(timeLayout)))
+	} else if d.Taken.Before(until) {
 		d.Lacks = append(d.Lacks, fmt.Sprintf("all that came after the archive's last run, at %s UTC", d.Taken.UTC().Format(timeLayout)))
 	}
 	if hearing, found := hearingIn(indexes.LastIndex()); found {

@@ -95,7 +95,7 @@ func (h Host) slots(ctx context.Context, authority string, from uint64) ([]*qmes
 }
 
 // followBack extends what is known of an authority over the rounds that only archivers hold, until no slot from floor on is missing or they give no more.
-// The voters do not know where those rounds begin, but each motion names the round before it. It returns its arguments oldest and missingBelow anew.
+// The voters do not know where those rounds begin, but each leads to the one before it. It returns its arguments oldest and missingBelow anew.
 func (h Host) followBack(ctx context.Context, m *manifest.Manifest, authority string, oldest, missingBelow, floor uint64) (uint64, uint64, error) {
 	for missingBelow > max(floor, 1) && len(m.Archivers) > 0 {
 		slots, err := h.slots(ctx, authority, max(missingBelow, pageSlots+1)-pageSlots)
@@ -106,12 +106,28 @@ func (h Host) followBack(ctx context.Context, m *manifest.Manifest, authority st
 		if len(slots) == 0 {
 			break
 		}
-		oldest, missingBelow = min(oldest, slots[0].GetSlot()), min(previous(slots[0])+1, slots[0].GetSlot())
+		before, err := h.roundBefore(ctx, slots[0])
+		if err != nil {
+			return 0, 0, err
+		}
+		oldest, missingBelow = min(oldest, slots[0].GetSlot()), min(before+1, slots[0].GetSlot())
 	}
 	if missingBelow <= 1 { // No round has slot 0.
 		missingBelow = 0
 	}
 	return oldest, missingBelow, nil
+}
+
+// roundBefore returns the slot of the last round before an outcome, or 0. An opener that was cut off names an earlier one, and only the marks show that.
+func (h Host) roundBefore(ctx context.Context, outcome *qmeshv1.Result) (uint64, error) {
+	unnamed, err := h.lastUnnamed(ctx, outcome.GetAuthority(), outcome.GetSlot())
+	return max(previous(outcome), unnamed), err
+}
+
+// lastUnnamed returns the last pruned slot below a given one with a round that the next motion may not name, or 0.
+func (h Host) lastUnnamed(ctx context.Context, authority string, below uint64) (uint64, error) {
+	page, err := h.list(ctx, &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: below, Limit: 1, Held: true})
+	return page.GetUnnamedSlot(), err
 }
 
 func (h Host) result(ctx context.Context, authority string, slot uint64) (*qmeshv1.Result, error) {

@@ -38,7 +38,7 @@ func Prune(ctx context.Context, host Host, dir string, keep time.Duration) (map[
 		if delete(unknown, prefix(a.Name)); len(f.series[prefix(a.Name)].rounds)+len(total.Lost) == 0 {
 			continue
 		}
-		if total.PruneResponse, err = p.prune(ctx, total.Lost); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		if total.PruneResponse, err = p.prune(ctx); connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			refusal = cmp.Or(refusal, err)
 			continue
 		} else if err != nil {
@@ -70,25 +70,12 @@ func (p pruner) show(ctx context.Context, outcomes [][]byte, more bool) (*qmeshv
 }
 
 // prune reads only the files of which the host still holds rounds, or which it has not been shown.
-func (p pruner) prune(ctx context.Context, lost []*qmeshv1.SlotRange) (*qmeshv1.PruneResponse, error) {
+func (p pruner) prune(ctx context.Context) (*qmeshv1.PruneResponse, error) {
 	last, err := p.show(ctx, nil, true)
 	if err != nil {
 		return nil, err
 	}
-	held, err := p.host.firstHeld(ctx, p.authority, 1)
-	if err != nil {
-		return nil, err
-	}
-	from := last.GetShownBelow()
-	if held != nil {
-		from = min(from, held.GetSlot())
-	}
-	if slices.ContainsFunc(lost, func(r *qmeshv1.SlotRange) bool {
-		return archiveindex.Slots(r).GetBelowSlot() > from && r.GetFromSlot() < last.GetShownBelow()
-	}) {
-		return last, nil // The host was shown that file, and must not delete on its word.
-	}
-	err = p.series[prefix(p.authority)].each(from, endOfTime, func(paths []string) (bool, error) {
+	err = p.series[prefix(p.authority)].each(last.GetShownBelow(), endOfTime, func(paths []string) (bool, error) {
 		old, all, err := p.oldOutcomes(paths)
 		for page := range slices.Chunk(old, api.MaxPrune) {
 			if err == nil && last.GetUnarchivedSlot() == 0 {
@@ -102,7 +89,7 @@ func (p pruner) prune(ctx context.Context, lost []*qmeshv1.SlotRange) (*qmeshv1.
 	}
 	total, err := p.show(ctx, nil, false)
 	if err == nil {
-		total.UnarchivedSlot = last.GetUnarchivedSlot()
+		total.UnarchivedSlot = cmp.Or(last.GetUnarchivedSlot(), total.GetUnarchivedSlot())
 	}
 	return total, err
 }

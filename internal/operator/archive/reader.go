@@ -47,7 +47,9 @@ type reader struct {
 	unusedRuns int
 	// unsure is the first slot since the last outcome that may be empty.
 	unsure *qmeshv1.Result
-	stuck  *qmeshv1.Result
+	// unnamed is set if no motion can show that all since then were.
+	unnamed bool
+	stuck   *qmeshv1.Result
 }
 
 // page returns the next slots, and whether there may be more.
@@ -65,13 +67,13 @@ func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) boo
 	for _, slot := range slots {
 		switch evidence := slot.GetEvidence(); {
 		case len(evidence) > 0:
-			if r.unsure != nil && !r.overrides.noRoundSince(r.unsure, slot) {
+			if r.unsure != nil && (r.unnamed || !r.overrides.noRoundSince(r.unsure, slot)) {
 				r.stuck = r.unsure
 				return false
 			}
 			bundle.Outcomes, r.unsure = append(bundle.Outcomes, evidence), nil
 		case mayBeEmpty(slot):
-			r.unsure = cmp.Or(r.unsure, slot)
+			r.unsure, r.unnamed = cmp.Or(r.unsure, slot), r.unnamed || slot.GetUnnamed()
 		case slot.GetState() == client.Open:
 			r.stuck = r.unsure
 			return false
@@ -89,11 +91,15 @@ func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) boo
 
 // settleEnd extends a bundle over the reader's last slots, if they may be empty and a round beyond them says that they held none.
 func (r *reader) settleEnd(ctx context.Context, bundle *qmeshv1.Bundle) error {
-	if r.unsure == nil || r.next < r.below {
+	if r.unsure == nil || r.unnamed || r.next < r.below {
 		return nil
 	}
 	next, err := r.host.nextOutcome(ctx, r.authority, r.below)
-	if err == nil && r.overrides.noRoundSince(r.unsure, next) {
+	if err != nil || !r.overrides.noRoundSince(r.unsure, next) {
+		return err
+	}
+	before, err := r.host.roundBefore(ctx, next)
+	if err == nil && before < r.unsure.GetSlot() {
 		bundle.Covers.BelowSlot, r.unsure = r.below, nil
 	}
 	return err

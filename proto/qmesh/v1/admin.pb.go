@@ -212,7 +212,7 @@ type PruneRequest struct {
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
 	// The evidence of up to 256 of its outcomes.
 	Outcomes [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// Another call follows, so the host only compares, and deletes nothing yet.
+	// Another call follows, so the host only compares, and deletes nothing yet. With no outcomes it begins a run.
 	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// Keep the rounds that are not yet this old. A step of the host's clock ages none.
 	KeepMs        uint64 `protobuf:"varint,4,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
@@ -281,11 +281,11 @@ func (x *PruneRequest) GetKeepMs() uint64 {
 type PruneResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Deleted uint64                 `protobuf:"varint,1,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// A slot below the newest one shown that the host holds and was not shown, or 0.
+	// A slot that the host holds and this run has not shown, below the newest one that any has, or 0.
 	UnarchivedSlot uint64 `protobuf:"varint,2,opt,name=unarchived_slot,json=unarchivedSlot,proto3" json:"unarchived_slot,omitempty"`
-	// The host needs to be shown nothing below this slot again.
+	// This run need show nothing more below this slot. The host deletes nothing from there on.
 	ShownBelow uint64 `protobuf:"varint,3,opt,name=shown_below,json=shownBelow,proto3" json:"shown_below,omitempty"`
-	// The host still holds outcomes that it was shown. It deletes them by itself once the voters agree.
+	// The host still holds outcomes that it was shown. A later run deletes them, once the voters agree.
 	Waiting       bool `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -967,7 +967,9 @@ type ListSlotsResponse struct {
 	ArchivedBelow uint64 `protobuf:"varint,3,opt,name=archived_below,json=archivedBelow,proto3" json:"archived_below,omitempty"`
 	// In a held listing with evidence: the newest unexpired tallies that this host has been shown, and cannot judge until a handover
 	// has ended. They are no outcomes, since a thief of former voters' keys could have made them.
-	Unjudged      [][]byte `protobuf:"bytes,4,rep,name=unjudged,proto3" json:"unjudged,omitempty"`
+	Unjudged [][]byte `protobuf:"bytes,4,rep,name=unjudged,proto3" json:"unjudged,omitempty"`
+	// In a held listing: the last pruned slot before from_slot with a round that the next motion may not name, or 0.
+	UnnamedSlot   uint64 `protobuf:"varint,5,opt,name=unnamed_slot,json=unnamedSlot,proto3" json:"unnamed_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1030,13 @@ func (x *ListSlotsResponse) GetUnjudged() [][]byte {
 		return x.Unjudged
 	}
 	return nil
+}
+
+func (x *ListSlotsResponse) GetUnnamedSlot() uint64 {
+	if x != nil {
+		return x.UnnamedSlot
+	}
+	return 0
 }
 
 type Challenge struct {
@@ -1756,13 +1765,14 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bevidence\x18\x04 \x01(\bR\bevidence\x12\x16\n" +
 	"\x06extent\x18\x05 \x01(\bR\x06extent\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\bR\x04held\"\x9f\x01\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\"\xc2\x01\n" +
 	"\x11ListSlotsResponse\x12&\n" +
 	"\x05slots\x18\x01 \x03(\v2\x10.qmesh.v1.ResultR\x05slots\x12\x1f\n" +
 	"\voldest_slot\x18\x02 \x01(\x04R\n" +
 	"oldestSlot\x12%\n" +
 	"\x0earchived_below\x18\x03 \x01(\x04R\rarchivedBelow\x12\x1a\n" +
-	"\bunjudged\x18\x04 \x03(\fR\bunjudged\"\x93\x01\n" +
+	"\bunjudged\x18\x04 \x03(\fR\bunjudged\x12!\n" +
+	"\funnamed_slot\x18\x05 \x01(\x04R\vunnamedSlot\"\x93\x01\n" +
 	"\tChallenge\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x14\n" +

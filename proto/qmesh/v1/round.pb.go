@@ -479,7 +479,9 @@ type Result struct {
 	Unused bool `protobuf:"varint,21,opt,name=unused,proto3" json:"unused,omitempty"`
 	// This host opened the motion and gave it up, so it may be proposed again. Another host's round may yet be saved in the slot,
 	// which reads OVERDUE until it is certified. Followers get the round as FAILED, and then the slot's outcome.
-	GivenUp       bool `protobuf:"varint,22,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp bool `protobuf:"varint,22,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// In a listing: the slot may have had a round that is no longer to be had, though the next motion names an earlier one.
+	Unnamed       bool `protobuf:"varint,23,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +666,13 @@ func (x *Result) GetUnused() bool {
 func (x *Result) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
+	}
+	return false
+}
+
+func (x *Result) GetUnnamed() bool {
+	if x != nil {
+		return x.Unnamed
 	}
 	return false
 }
@@ -1139,7 +1148,7 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\aat_most\x18\x05 \x01(\tR\x06atMost\x12\x16\n" +
 	"\x06median\x18\x01 \x01(\tR\x06median\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\tR\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\tR\x04high\"\xf3\x05\n" +
+	"\x04high\x18\x03 \x01(\tR\x04high\"\x8d\x06\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -1165,7 +1174,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\bstranded\x18\x13 \x01(\bR\bstranded\x12 \n" +
 	"\vunconfirmed\x18\x14 \x01(\bR\vunconfirmed\x12\x16\n" +
 	"\x06unused\x18\x15 \x01(\bR\x06unused\x12\x19\n" +
-	"\bgiven_up\x18\x16 \x01(\bR\agivenUp\"\x80\x02\n" +
+	"\bgiven_up\x18\x16 \x01(\bR\agivenUp\x12\x18\n" +
+	"\aunnamed\x18\x17 \x01(\bR\aunnamed\"\x80\x02\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +

@@ -84,7 +84,7 @@ func TestNoCallReadsTheBacklogOfAnOutage(t *testing.T) {
 		for what, run := range map[string]func(){
 			"a poll":                 func() { tooltest.Must(0, r.poll(host)) },
 			"a listing of one":       on(func(n *node.Node) { n.Rounds.Known(0, 0, 2) }),
-			"a page for the archive": on(func(n *node.Node) { n.Rounds.History.Unshown(0, 32) }),
+			"a page for the archive": on(func(n *node.Node) { n.Rounds.History.ToShow(0, 0, 32) }),
 			"the status":             on(func(n *node.Node) { n.Rounds.Status() }),
 			"a survey": func() {
 				r.Host("e").Do(func(n *node.Node) { tooltest.Must(0, n.Rounds.History.Extent(0, func(history.Extent) {})) })

@@ -437,7 +437,7 @@ func TestStepOfAllClocksDeletesNoTallyInForceAndForgetsNoID(t *testing.T) {
 	w.Run(5 * period)
 	w.setClocks(48 * time.Hour)
 	w.Run(period)
-	if unshown := w.Hosts[1].Node.Rounds.History.Unshown(0, 10); len(unshown) != 1 {
+	if unshown := w.Hosts[1].Node.Rounds.History.ToShow(0, w.Hosts[1].Node.Rounds.History.Log(0).Shown(), 10); len(unshown) != 1 {
 		t.Errorf("%d rounds may be pruned, want only the one that has expired", len(unshown))
 	}
 	w.prune(expired+1, 0, 1, 2, 3)

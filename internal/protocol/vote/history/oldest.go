@@ -39,10 +39,10 @@ func (l *Log) holdsAll() bool {
 	return l.rounds != nil && l.debt.comparison == nil && !l.env.NoStore
 }
 
-// startsHistory reports whether the round in a slot says that it was the authority's first.
+// startsHistory reports whether the round in a slot says that it was the authority's first, and no mark knows better.
 func (l *Log) startsHistory(slot uint64) bool {
 	record := l.Record(slot)
-	return record != nil && record.Motion.Previous == 0
+	return record != nil && record.Motion.Previous == 0 && l.LastUnnamed(slot) == 0
 }
 
 // askOldest finds a slot before which a quorum holds no outcome above its marks. done is given 0 if no quorum answers.

@@ -42,11 +42,11 @@ type pruner struct {
 	warmUntil time.Duration
 }
 
-// Unshown returns this host's oldest results, up to limit, that its operator must find in an archive before they can be pruned.
+// ToShow returns this host's results from a slot on, up to limit, that its operator must find in an archive before they can be pruned.
 // They end before the first tally that is in force, since an actuator that starts must still find it.
-func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
+func (h *History) ToShow(id manifest.AuthorityID, from uint64, limit int) []Result {
 	l := h.Log(id)
-	held := slices.DeleteFunc(l.Results(l.marks.shown, endOfTime, limit), func(r Result) bool { return r.Record == nil })
+	held := slices.DeleteFunc(l.Results(from, endOfTime, limit), func(r Result) bool { return r.Record == nil })
 	for _, r := range held {
 		l.noteBefore(r.Record) // An earlier release may have stored it.
 	}
@@ -68,14 +68,23 @@ func (h *History) Show(id manifest.AuthorityID, below uint64) uint64 {
 	return l.marks.shown
 }
 
+// Shown returns how far this host's operator has ever shown it an archive.
+func (l *Log) Shown() uint64 { return l.marks.shown }
+
+// FirstToShow returns where a new run must begin. The archive that an earlier one showed may have been put back from an older copy.
+func (l *Log) FirstToShow() uint64 {
+	return append(l.decided(Span{From: 0, Below: l.marks.shown}, 1), l.marks.shown)[0]
+}
+
 // Prune is Show, and then asks the voters for a mark and deletes what that allows. It calls done with the number of outcomes
-// that it deleted. If too few voters have been shown an archive yet, the rest waits for a later call: the files may be damaged by then.
+// that it deleted. If too few voters have been shown an archive yet, the rest waits for a later call that shows it again:
+// the archive may lack it by then.
 func (h *History) Prune(id manifest.AuthorityID, below uint64, done func(deleted int)) {
 	l := h.Log(id)
 	p, before := &l.pruner, l.pruner.deleted
 	h.Show(id, below)
 	l.marks.certifier.waiting = append(l.marks.certifier.waiting, func() {
-		l.marks.released = max(l.marks.released, min(l.marks.shown, max(l.marks.deletable, l.marks.dropped)))
+		l.marks.released = max(l.marks.released, min(below, l.marks.shown, max(l.marks.deletable, l.marks.dropped)))
 		l.storeMarks()
 		p.idle, p.again = append(p.idle, func() { done(p.deleted - before) }), p.deleting
 		l.deleteSome()

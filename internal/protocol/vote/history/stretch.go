@@ -45,9 +45,6 @@ func (l *Log) RowsBehind(from uint64, limit int) []core.Stretch {
 	return l.Rows(from, limit)
 }
 
-// FirstUnshown returns the slot at which History.Unshown begins.
-func (l *Log) FirstUnshown() uint64 { return l.marks.shown }
-
 // rowsFor returns about the rows that the answer to a query takes, if those are many.
 func (h *History) rowsFor(q query) (rows []core.Stretch) {
 	switch r := wire.NewReader(q.body); {

@@ -71,3 +71,22 @@ func (l *Log) Joined() Span {
 	}
 	return Span{}
 }
+
+// LastUnnamed returns the last archived slot below a given one that surely held an unnamed round, or 0.
+func (l *Log) LastUnnamed(below uint64) uint64 {
+	if _, surely := l.Unnamed(Span{From: 0, Below: below}); len(surely) > 0 {
+		return surely[len(surely)-1].Below - 1
+	}
+	return 0
+}
+
+// MayHide reports whether a slot that has been read without an outcome may have had one, whatever the next motion names.
+func (l *Log) MayHide(r *Result) bool {
+	if r.Record != nil || r.State == Empty {
+		return false
+	}
+	maybe, surely := l.Unnamed(Span{From: r.Slot, Below: r.Slot + 1})
+	// No mark says yet whether the last pruned round is named.
+	suspect := len(maybe) > 0 || r.Slot+1 == l.ArchivedBelow()
+	return l.lost(r.Slot) || len(surely) > 0 || (suspect && !r.Unheld)
+}

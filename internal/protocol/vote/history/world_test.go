@@ -196,12 +196,12 @@ func (w *world) prune(below uint64, hosts ...int) (deleted int) {
 	return deleted + w.pruneAgain(hosts[len(hosts)-1])
 }
 
-// pruneAgain shows nothing new to the hosts that wait, but for some.
+// pruneAgain shows the same again to the hosts that wait, but for some.
 func (w *world) pruneAgain(but ...int) (deleted int) {
 	w.t.Helper()
 	for host, h := range w.Hosts {
 		if h.Node != nil && h.Node.Rounds.History.Waiting(0) && !slices.Contains(but, host) {
-			deleted += w.pruneOnce(0, host)
+			deleted += w.pruneOnce(h.Node.Rounds.History.Log(0).Shown(), host)
 		}
 	}
 	return deleted

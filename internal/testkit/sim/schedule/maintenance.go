@@ -64,8 +64,8 @@ func (w *world) pruneAny() {
 // prune does what the API does with an archive: it stops at the host's first slot without an outcome.
 func (a authority) prune(h *sim.Host) {
 	h.Do(func(n *node.Node) {
-		var below uint64
-		for _, held := range n.Rounds.History.Unshown(a.id, listedSlots) {
+		below := n.Rounds.History.Log(a.id).Shown()
+		for _, held := range n.Rounds.History.ToShow(a.id, below, listedSlots) {
 			if held.Record == nil || held.Slot >= a.archives[a.id] {
 				break
 			}
