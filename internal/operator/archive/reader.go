@@ -72,6 +72,9 @@ func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) boo
 				return false
 			}
 			bundle.Outcomes, r.unsure = append(bundle.Outcomes, evidence), nil
+		case slot.GetUnnamed() && slot.GetStranded(): // Nothing will ever settle it, so the pruned slots before it must not hold up the archive.
+			r.stuck = slot
+			return false
 		case mayBeEmpty(slot):
 			r.unsure, r.unnamed = cmp.Or(r.unsure, slot), r.unnamed || slot.GetUnnamed()
 		case slot.GetState() == client.Open:
