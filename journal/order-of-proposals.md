@@ -3,7 +3,7 @@
 **The problem.** Version 7 kept a place for each unsaved id, and refused a passed one once. Model-run tests got an older "restore" saved last in six ways:
 a restart ([IC1](bugs/IC1-restart-reorders-waiting-proposals.md)), a lost refusal, two tries at once, a named slot, `urgent`, and a move.
 
-**The rule.** An id is passed once any that its agent gave later has a round. It then never opens. There are no exceptions, and the mark is never taken back.
+**The rule.** An id is passed once any that its agent gave later has a round. It then never opens. The mark is never taken back. Proposals that wait together for named slots count as given in the order of those.
 
 ## When may a passed id be proposed again?
 

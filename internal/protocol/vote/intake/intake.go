@@ -1,6 +1,6 @@
 // Package intake holds a host's proposals until they can open, in the order in which their agents want them saved.
 //
-//  1. Urgent proposals go first, and each kind in the order of arrival. One that names its slot waits for no other.
+//  1. Urgent proposals go first, and each kind in the order of arrival. One that names its slot waits for no other, and those that wait for named slots are in the order of those.
 //  2. An id keeps its place until it is saved, so a retry goes ahead of its agent's later proposals.
 //  3. It is refused for good once one of those has had a round, however that got ahead, since the last order saved is the one in force.
 //  4. Other hosts keep copies of the places, for a host that has lost its disk or has been given another's agent.
@@ -122,6 +122,7 @@ func (in *Intake) Add(p *Proposal) {
 	// Whatever the answer, its caller may try again.
 	q := in.queueOf(p.Authority)
 	p.place = q.placeOf(p)
+	q.orderByNamedSlots(p)
 	switch {
 	case opened.Repeated:
 		q.noteRound(p.place)

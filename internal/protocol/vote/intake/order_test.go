@@ -89,10 +89,12 @@ func TestNamedSlotChangesNoOrder(t *testing.T) {
 		o.wantPassed(o.ask("restore", false))
 		o.wantSaved([]string{"shed"}, "restore")
 	}
+}
+
+func TestProposalsThatWaitForNamedSlotsAreSavedInTheOrderOfThose(t *testing.T) {
 	o := newOrdering(t)
-	answers := o.give(o.inSlot(2, queued(0, "restore")), o.inSlot(1, queued(0, "shed")))
-	o.wantSaved([]string{"shed"}, "restore")
-	o.wantPassed(answers[0])
+	o.give(o.inSlot(3, queued(0, "third")), o.inSlot(2, queued(0, "second")), o.inSlot(1, queued(0, "first")))
+	o.wantSaved([]string{"first", "second", "third"})
 }
 
 func TestProposalThatFoundTheQueueFullFollowsNoLaterOne(t *testing.T) {

@@ -139,6 +139,26 @@ func (q *queue) placeAt(agent manifest.AgentID, id string, arrival uint64) *plac
 	return e
 }
 
+// orderByNamedSlots puts behind a proposal those of its agent that still wait for later slots than it names.
+// The agent has then stated their order itself, as a standby does that books slots ahead.
+func (q *queue) orderByNamedSlots(p *Proposal) {
+	var later []*Proposal
+	for _, other := range q.waiting {
+		if p.Slot != 0 && other.Slot > p.Slot && other.Agent == p.Agent && !other.place.passed && other.place.arrival < p.place.arrival {
+			later = append(later, other)
+		}
+	}
+	slices.SortStableFunc(later, func(a, b *Proposal) int { return cmp.Compare(a.Slot, b.Slot) })
+	for _, other := range later {
+		e := other.place
+		q.forget(func(old *place) bool { return old == e })
+		q.arrivals++
+		e.arrival, q.places = q.arrivals, append(q.places, e)
+		q.store(e)
+		q.copySoon(entry{q.authority, e.agent, e.arrival, e.id})
+	}
+}
+
 // makeRoom forgets an agent's oldest place that is not in use, if it has all that it may.
 func (q *queue) makeRoom(agent manifest.AgentID) {
 	own := slices.DeleteFunc(slices.Clone(q.places), func(e *place) bool { return e.agent != agent })

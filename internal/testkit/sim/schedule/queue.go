@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -46,6 +47,8 @@ type decision struct {
 	ahead  int
 	// given is its rank among the first tries, from 1.
 	given int
+	// named is the slot for which its first try still waits, or 0.
+	named uint64
 	// waitsOn is the incarnation of whose answers it awaits so many, and slot that of its last round, or 0.
 	waitsOn *node.Node
 	askedAt *sim.Host
@@ -139,6 +142,18 @@ func (q *queued) keepProposing() {
 	}
 }
 
+// rankByNamedSlots follows an agent that names an earlier slot than those for which it still waits.
+func (q *queued) rankByNamedSlots(d *decision, n *node.Node) {
+	later := slices.DeleteFunc(slices.Clone(q.decisions), func(other *decision) bool {
+		return other.agent != d.agent || other.named <= d.named || other.waitsOn != n || other.refused
+	})
+	slices.SortFunc(later, func(a, b *decision) int { return cmp.Or(cmp.Compare(a.named, b.named), a.given-b.given) })
+	for _, other := range later {
+		q.given++
+		other.given = q.given
+	}
+}
+
 // atHome is a caller that may propose only at its agent's host.
 type atHome struct {
 	*node.Node
@@ -163,11 +178,16 @@ func (q *queued) try(d *decision, n *node.Node) *intake.Proposal {
 		q.given++
 		if d.given = q.given; d.ahead <= standby.MaxAhead {
 			p.Slot = n.Env.Manifest().Authorities[0].SlotAt(n.Env.Wall()) + uint64(d.ahead)
+			d.named = p.Slot
+			q.rankByNamedSlots(d, n)
 		}
 	}
 	p.Done = func(opened round.Opened, err error) {
 		if d.waitsOn != n {
 			q.w.broke("T3", "the proposal %q is answered twice", d.id)
+		}
+		if p.Slot != 0 {
+			d.named = 0
 		}
 		if d.awaited--; d.awaited == 0 {
 			d.waitsOn = nil
