@@ -28,7 +28,7 @@ type build struct {
 func buildRelease(t testing.TB, name, protocol string, flags ...string) build {
 	t.Helper()
 	const internal = "github.com/quarantine-mesh/qmesh/internal"
-	b := build{name, filepath.Join(t.TempDir(), "qmesh"), 5}
+	b := build{name, filepath.Join(t.TempDir(), "qmesh"), 6}
 	link := fmt.Sprintf("-ldflags=-s -w -X %s/daemon/release.version=%s -X %[1]s/daemon/link.protocol=%[3]s", internal, name, protocol)
 	args := append(append([]string{"build", "-C", harness.Root(), link, "-o", b.binary}, flags...), "./cmd/qmesh")
 	if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
@@ -54,7 +54,7 @@ func withClockError(t testing.TB) string {
 
 // script is a release that is no host at all.
 func script(t testing.TB, name, commands string) build {
-	b := build{name, filepath.Join(t.TempDir(), "qmesh"), 5}
+	b := build{name, filepath.Join(t.TempDir(), "qmesh"), 6}
 	harness.Start(t, nil, "sh", "-c", `printf '#!/bin/sh\n%s\n' "$1" >"$0" && chmod +x "$0"`, b.binary, commands).Want(0)
 	return b
 }

@@ -23,7 +23,7 @@ func TestFleetSwitchesProtocolsBackAndForwardAgainAndLosesNothing(t *testing.T) 
 	sound := strings.Fields("a b c d e f g")
 	clock := withClockError(t)
 	old, next := buildRelease(t, "5.0", "qmesh/old", clock), buildRelease(t, "6.0", "qmesh/new", clock)
-	next.reads = 6
+	next.reads = 7
 	const links = "a-b b-c c-d d-e e-f f-g g-a a-d a-e a-c slow-b slow-f bare-c bare-g down-d down-b"
 	main := electorate{"main", append(slices.Clone(sound), "slow", "bare", "down"), time.Second, hosttest.LongDeadline}
 	f := newFleet(t, old, links, main)

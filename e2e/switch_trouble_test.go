@@ -38,8 +38,8 @@ func (f *fleet) stop(hosts ...string) {
 
 func TestMendedReleaseIsInstalledByHandAfterAFailedSwitchThatCannotBeUndone(t *testing.T) {
 	f, old := startSquare(t)
-	bad, mended := script(t, "dies", "kill -SEGV $$"), build{"mended", old.binary, 7}
-	bad.reads = 7
+	bad, mended := script(t, "dies", "kill -SEGV $$"), build{"mended", old.binary, 8}
+	bad.reads = 8
 	f.stage(bad, f.names...)
 	f.stop("d")
 	first, _ := f.signSwitch(old, bad, time.Now())

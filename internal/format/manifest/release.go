@@ -62,6 +62,19 @@ func (s *Switch) Moves() bool { return !s.From.Same(&s.To) }
 // CanGoBack reports whether the release that hosts leave can read all that they store afterwards.
 func (s *Switch) CanGoBack() bool { return s.Moves() && s.From.Reads >= s.Format }
 
+// Supported refuses a switch from or to version 6 or older, which are those that cannot read lines.
+// They know no directives, and would forget who has been convicted by a docket.
+func (s *Switch) Supported() error {
+	switch {
+	case s.To.Reads < LinesStoredFormat:
+		return fmt.Errorf("release %q is of version 6 or older, and this version switches only to 7 or later: it would forget which feeders are spared or opened by name, "+
+			"every stand-down, and some proofs against quarantined hosts. Go back to version 7 first, and then follow its manual", s.To.Name)
+	case s.From.Reads < LinesStoredFormat && !s.IsWayBack():
+		return fmt.Errorf("release %q is of version 6 or older, and this version takes over only from 7 or later: go to version 7 first, with its commands and its manual", s.From.Name)
+	}
+	return nil
+}
+
 // Reverses reports whether the switch is the opposite of another.
 func (s *Switch) Reverses(last *Switch) bool {
 	return s.Moves() && s.From.Same(&last.To) && s.To.Same(&last.From)

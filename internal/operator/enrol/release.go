@@ -48,7 +48,7 @@ func SetSwitch(s *manifest.Switch, fromFile, toFile string, at time.Time) error 
 		return err
 	}
 	*s = manifest.Switch{From: from, To: to, At: at.UTC().Truncate(time.Second), Format: max(s.Format, stored, needed)}
-	return nil
+	return s.Supported()
 }
 
 // setRelease gives a draft its switch, and the newest format that strands no program which may still run.

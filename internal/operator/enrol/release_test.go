@@ -1,6 +1,10 @@
 package enrol
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -44,5 +48,22 @@ func TestRatesAndDelaysEnterAManifestOnlyOnceNoProgramIsStrandedByThem(t *testin
 		wanted.Switch = switching(seven, six)
 		_, err := Draft(chain, wanted, time.Now())
 		wantRefusal(t, err, "there is no way back to it")
+	}
+}
+
+func TestDraftRefusesASwitchToOrFromVersionSixByName(t *testing.T) {
+	file := func(name string, newest int) string {
+		path := filepath.Join(t.TempDir(), name+".release")
+		tooltest.Must(0, os.WriteFile(path, fmt.Appendf(nil, "name = %q\noldest_format = 5\nnewest_format = %d\n[sha256]\namd64 = \"%064d\"\n", name, newest, 1), 0o600))
+		return path
+	}
+	six, seven, eight := file("6", 5), file("7", 6), file("8", 6)
+	draft := func(from, to string) error { return SetSwitch(&manifest.Switch{}, from, to, time.Now()) }
+	for _, words := range []string{`release "6" is of version 6 or older`, "spared or opened by name", "stand-down", "proofs"} {
+		wantRefusal(t, draft(eight, six), words)
+	}
+	wantRefusal(t, draft(six, eight), "go to version 7 first")
+	if err := errors.Join(draft(seven, eight), draft(eight, seven)); err != nil {
+		t.Error(err)
 	}
 }

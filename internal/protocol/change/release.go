@@ -25,6 +25,10 @@ func (h *hearing) releases(done func(error)) {
 		done(nil)
 		return
 	}
+	if err := h.next.Switch.Supported(); err != nil && h.next.Switch.Moves() {
+		done(refuse("%v", err))
+		return
+	}
 	h.watch.Refresh()
 	h.pilot.Poll(func(census upgrade.Census) { done(h.judgeCensus(census)) })
 }

@@ -111,7 +111,7 @@ func TestOldReleaseNeverRunsAgainAfterAFinalSwitch(t *testing.T) {
 	w := newWorld(t, square)
 	w.Host("d").Launcher.Flaws["new"] = sim.Flaw{DiesAfter: time.Second}
 	w.Host("c").Launcher.Flaws["new"] = sim.Flaw{Unlinked: true}
-	w.publish(w.sign("old", "new", 0, func(s *manifest.Switch) { s.To.Reads, s.Format = 2, 2 }))
+	w.publish(w.sign("old", "new", 0, func(s *manifest.Switch) { s.To.Reads, s.Format = 7, 7 }))
 	for range 25 {
 		w.Run(2 * time.Second)
 		w.want("a b c d")
@@ -218,7 +218,7 @@ func TestBuildThatKeepsDyingIsGivenUp(t *testing.T) { wantGivenUp(t, func(*manif
 
 func TestBuildThatKeepsDyingIsGivenUpAfterASwitchThatCannotBeUndone(t *testing.T) {
 	tooltest.ExpectFailure(t, "K40", "keeps starting")
-	wantGivenUp(t, func(s *manifest.Switch) { s.To.Reads, s.Format = 2, 2 })
+	wantGivenUp(t, func(s *manifest.Switch) { s.To.Reads, s.Format = 7, 7 })
 }
 
 func wantGivenUp(t *testing.T, change func(*manifest.Switch)) {

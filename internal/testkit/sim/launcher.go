@@ -19,7 +19,7 @@ const (
 
 // Release returns a stand-in. All run the same code, but each speaks a protocol of its own.
 func Release(name string) manifest.Release {
-	return manifest.Release{Name: name, Reads: 1, Builds: []manifest.Build{{Architecture: architecture, SHA256: standIn(name).SHA256}}}
+	return manifest.Release{Name: name, Reads: manifest.LinesStoredFormat, Builds: []manifest.Build{{Architecture: architecture, SHA256: standIn(name).SHA256}}}
 }
 
 func standIn(name string) upgrade.Binary {
