@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/internal/operator/incident"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -74,7 +75,15 @@ Exit status: 0 the report is whole, 1 it may lack what it names, 2 an error.`,
 
 // askHearing has a host ask all the others for an answer, and then takes its status.
 func askHearing(ctx context.Context, host *target) (archive.Hearing, *qmeshv1.StatusResponse, error) {
-	roll, err := ask(ctx, host, operatorService, operatorCalls.Hosts, &qmeshv1.HostsRequest{Releases: true})
+	request := &qmeshv1.HostsRequest{Releases: true, Afresh: true}
+	roll, err := ask(ctx, host, operatorService, operatorCalls.Hosts, request)
+	if err == nil && !roll.GetAfresh() { // Version 7 gives the last answers until they are old.
+		select {
+		case <-ctx.Done():
+		case <-time.After(upgrade.ReusedFor(len(roll.GetHosts()))):
+		}
+		roll, err = ask(ctx, host, operatorService, operatorCalls.Hosts, request)
+	}
 	if err != nil {
 		return archive.Hearing{}, nil, err
 	}

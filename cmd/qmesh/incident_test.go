@@ -36,10 +36,14 @@ func withInquest(t *testing.T, links string, story func(inquest)) {
 func (inquest) settle() { time.Sleep(20 * time.Second) }
 
 func (q inquest) convictTheRelay() {
+	q.reportTheRelay()
+	q.settle()
+}
+
+func (q inquest) reportTheRelay() {
 	forged := &tally.Ballot{Slot: tally.Slot{Term: 1, Number: q.Chain.Latest().Authorities[0].SlotAt(time.Now())}}
 	q.Do("e", func(n *node.Node) { forged.Sign(n.Env.Sign) })
 	q.Do("a", func(n *node.Node) { n.Quarantine.Report(tally.Forgery(&forged.Statement)) })
-	q.settle()
 }
 
 // archive has a host add to its archive, and returns the flags of a report from that, up to just before the run.
@@ -85,6 +89,16 @@ func TestHostThatIsCutOffClearsNobodyAndNorDoesItsArchive(t *testing.T) {
 		q.Start("f")
 		q.settle()
 		q.wantAt("g", nil, "alarms: 1.")
+	})
+}
+
+func TestHostThatWasCutOffJustAfterARollCallClearsNobody(t *testing.T) {
+	withInquest(t, "a-e c-f f-g g-h", func(q inquest) {
+		source := "--dir " + string(q.Folder("h"))
+		q.want(source, nil, "alarms: 0.")
+		q.Stop("f")
+		q.reportTheRelay()
+		q.want(source, needsAttention, "may lack proofs")
 	})
 }
 

@@ -66,6 +66,9 @@ func (s *Server) readiness(n *node.Node) *qmeshv1.ReadyResponse {
 	} else if behind < 0 {
 		reasons = append(reasons, fmt.Sprintf("its clock is %v ahead of its neighbours' clocks", -behind))
 	}
+	if !n.Escrow.Sure() {
+		reasons = append(reasons, "it refuses its agents until its neighbours have said whether any credential was replaced")
+	}
 	if err := n.Env.Disk.Err(); err != nil {
 		reasons = append(reasons, fmt.Sprintf("the disk takes no writes: %v", err))
 	}
@@ -105,7 +108,11 @@ func (s operatorService) Hosts(ctx context.Context, r *connect.Request[qmeshv1.H
 	if r.Msg.GetReleases() {
 		var err error
 		census, err = await(ctx, s.Server, func(n *node.Node, done func(upgrade.Census, error)) {
-			n.Upgrade.Glance(func(census upgrade.Census) { done(census, nil) })
+			poll := n.Upgrade.Glance
+			if r.Msg.GetAfresh() {
+				poll = n.Upgrade.Afresh
+			}
+			poll(func(census upgrade.Census) { done(census, nil) })
 		})
 		if err != nil {
 			return nil, err
@@ -113,7 +120,7 @@ func (s operatorService) Hosts(ctx context.Context, r *connect.Request[qmeshv1.H
 	}
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.HostsResponse, error) {
 		m := n.Env.Manifest()
-		answer := &qmeshv1.HostsResponse{Hosts: s.survey(n).views(r.Msg.GetTroubledOnly()), Manifest: m.Number}
+		answer := &qmeshv1.HostsResponse{Hosts: s.survey(n).views(r.Msg.GetTroubledOnly()), Manifest: m.Number, Afresh: r.Msg.GetReleases() && r.Msg.GetAfresh()}
 		for _, view := range answer.GetHosts() {
 			host, _ := m.HostByName(view.GetName())
 			if view.Releases = releasesView(census[host]); census[host] != nil {

@@ -17,7 +17,9 @@ const (
 	asks, askWait, spreadPerHost = 3, time.Second, time.Millisecond
 	// A host answers each other one once in answerGap, after a burst.
 	answerGap, answerBurst = 2 * time.Second, 12
-	maxTrouble             = 1 << 10
+	// Watchers get so many polls of their own in a row. The rest of the answers' burst is for a switch.
+	afreshBurst = 4
+	maxTrouble  = 1 << 10
 )
 
 // Answer is a host's own word on its releases.
@@ -36,7 +38,10 @@ type polls struct {
 	next   []func(Census)
 	last   Census
 	lastAt time.Duration
-	asked  pace.Allowances[core.HostID]
+	// patient waits for a poll that afresh allows.
+	patient []func(Census)
+	afresh  pace.Allowance
+	asked   pace.Allowances[core.HostID]
 }
 
 type poll struct {
@@ -61,10 +66,30 @@ func (p *Pilot) spread() time.Duration {
 	return spreadPerHost * time.Duration(len(p.env.Manifest().Hosts))
 }
 
+// ReusedFor returns for how long a census serves watchers again, in a mesh of so many hosts.
+func ReusedFor(hosts int) time.Duration {
+	return asks*answerGap + 30*spreadPerHost*time.Duration(hosts)
+}
+
+// Afresh is Poll for a watcher who needs answers that were given after it asked. It may wait its turn, so that it cannot load the mesh either.
+func (p *Pilot) Afresh(done func(Census)) {
+	if p.patient = append(p.patient, done); len(p.patient) > 1 {
+		return
+	}
+	const gap = asks * answerGap
+	p.env.After(p.afresh.Wait(p.env.Now(), gap, afreshBurst), func() {
+		p.afresh.Spend(p.env.Now(), gap)
+		p.next, p.patient = append(p.next, p.patient...), nil
+		if p.poll == nil {
+			p.beginPoll()
+		}
+	})
+}
+
 // Glance is Poll for whoever only watches. It gives the last census while that is recent, so watchers cannot load the mesh.
 func (p *Pilot) Glance(done func(Census)) {
 	switch {
-	case p.last != nil && p.env.Now() < p.lastAt+asks*answerGap+30*p.spread():
+	case p.last != nil && p.env.Now() < p.lastAt+ReusedFor(len(p.env.Manifest().Hosts)):
 		done(p.last)
 	case p.poll != nil:
 		p.poll.waiting = append(p.poll.waiting, done)

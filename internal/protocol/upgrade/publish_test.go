@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -35,6 +36,12 @@ func TestPublishRefusesASwitchThatWouldLeaveNoConnectedQuorum(t *testing.T) {
 func TestPublishRefusesASwitchFromAReleaseThatDoesNotRun(t *testing.T) {
 	w := newWorld(t, square)
 	w.wantRefusal(w.sign("new", "new", 0), "is not what runs")
+}
+
+func TestPublishRefusesASwitchToOrFromVersionSix(t *testing.T) {
+	w := newWorld(t, square)
+	w.wantRefusal(w.sign("old", "new", 0, func(s *manifest.Switch) { s.To.Reads = 5 }), "spared or opened by name")
+	w.wantRefusal(w.sign("old", "new", 0, func(s *manifest.Switch) { s.From.Reads = 5 }), "go to version 7 first")
 }
 
 func TestSwitchIsNotInstalledByHandButTheWayBackIsAndNeedsNoAnswers(t *testing.T) {
@@ -100,4 +107,27 @@ func TestHostThatKeepsAskingWhatIsStagedGetsFewAnswers(t *testing.T) {
 		t.Errorf("it got %d answers in 6 s", answers)
 	}
 	w.publish(w.sign("old", "new", time.Hour))
+}
+
+func TestWatcherWhoKeepsAskingAfreshGetsNewAnswersAtASlowPace(t *testing.T) {
+	w, asked, answered := newWorld(t, square), 0, 0
+	firstSeen := map[*upgrade.Answer]time.Duration{}
+	for range 60 {
+		at := w.Now()
+		asked++
+		w.Host("b").Do(func(n *node.Node) {
+			n.Upgrade.Afresh(func(census upgrade.Census) {
+				if _, seen := firstSeen[census[0]]; !seen {
+					firstSeen[census[0]] = w.Now()
+				}
+				if answered++; census[0] == nil || firstSeen[census[0]] < at {
+					t.Errorf("a question of %v gets an old answer, or none", at)
+				}
+			})
+		})
+		w.Run(200 * time.Millisecond)
+	}
+	if w.Run(7 * time.Second); answered != asked || len(firstSeen) > 7 {
+		t.Errorf("%d of %d questions were answered, by %d polls", answered, asked, len(firstSeen))
+	}
 }

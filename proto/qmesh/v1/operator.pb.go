@@ -766,7 +766,7 @@ type AuthorityView struct {
 	OffsetNs uint64 `protobuf:"varint,14,opt,name=offset_ns,json=offsetNs,proto3" json:"offset_ns,omitempty"`
 	// Its rounds came regularly, and have stopped.
 	Quiet bool `protobuf:"varint,15,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	// This host has no grounds for spare: it has just started, it hears no neighbour, or the last round was not saved and it cannot tell why.
+	// This host has no grounds for spare: it or a voter has just started or come back, it hears no neighbour, too many agents cannot be checked, or the last round was not saved and it cannot tell why.
 	SpareUnknown bool `protobuf:"varint,16,opt,name=spare_unknown,json=spareUnknown,proto3" json:"spare_unknown,omitempty"`
 	// The voting hosts that are down, cut off, quarantined or unable to vote, or that the last rounds went without.
 	Missing []string `protobuf:"bytes,17,rep,name=missing,proto3" json:"missing,omitempty"`
@@ -1152,7 +1152,9 @@ type HostsRequest struct {
 	// Ask the hosts which releases they run and have staged. That takes up to a few seconds, and the answers serve again for up to half a minute.
 	Releases bool `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
 	// As in StatusRequest.
-	Near          bool `protobuf:"varint,4,opt,name=near,proto3" json:"near,omitempty"`
+	Near bool `protobuf:"varint,4,opt,name=near,proto3" json:"near,omitempty"`
+	// With releases: take only answers to a question that was asked after this call. After four such in a row, each waits up to 6 s for its turn.
+	Afresh        bool `protobuf:"varint,5,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1217,13 @@ func (x *HostsRequest) GetNear() bool {
 	return false
 }
 
+func (x *HostsRequest) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
+}
+
 type HostsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Hosts    []*HostView            `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -1223,7 +1232,9 @@ type HostsResponse struct {
 	// What that manifest says of releases, in words, if anything.
 	Switch string `protobuf:"bytes,4,opt,name=switch,proto3" json:"switch,omitempty"`
 	// If the request asked for releases, the hosts whose answers came, this one among them. They may be some seconds old.
-	Answered      []string `protobuf:"bytes,5,rep,name=answered,proto3" json:"answered,omitempty"`
+	Answered []string `protobuf:"bytes,5,rep,name=answered,proto3" json:"answered,omitempty"`
+	// They are not: the host has heeded the request's afresh.
+	Afresh        bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1302,13 @@ func (x *HostsResponse) GetAnswered() []string {
 		return x.Answered
 	}
 	return nil
+}
+
+func (x *HostsResponse) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
 }
 
 type Link struct {
@@ -2789,18 +2807,20 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\x0eKIND_NOT_SAVED\x10\x01\x12\x12\n" +
 	"\x0eKIND_UNDECIDED\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_QUIET\x10\x03\"y\n" +
+	"KIND_QUIET\x10\x03\"\x91\x01\n" +
 	"\fHostsRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\bR\x05links\x12#\n" +
 	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\x12\x1a\n" +
 	"\breleases\x18\x03 \x01(\bR\breleases\x12\x12\n" +
-	"\x04near\x18\x04 \x01(\bR\x04near\"\xaf\x01\n" +
+	"\x04near\x18\x04 \x01(\bR\x04near\x12\x16\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xc7\x01\n" +
 	"\rHostsResponse\x12(\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x12.qmesh.v1.HostViewR\x05hosts\x12$\n" +
 	"\x05links\x18\x02 \x03(\v2\x0e.qmesh.v1.LinkR\x05links\x12\x1a\n" +
 	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\x12\x16\n" +
 	"\x06switch\x18\x04 \x01(\tR\x06switch\x12\x1a\n" +
-	"\banswered\x18\x05 \x03(\tR\banswered\"\"\n" +
+	"\banswered\x18\x05 \x03(\tR\banswered\x12\x16\n" +
+	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"\"\n" +
 	"\x04Link\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
 	"\x01b\x18\x02 \x01(\tR\x01b\"\x9e\x04\n" +
