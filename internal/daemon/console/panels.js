@@ -121,8 +121,8 @@ const STATE_CONCERN = /^\d+ (quarantined and removed|quarantined, and still carr
 /** @type {Record<string, string>} */
 const STATE_WORDS = { removed: "quarantined and removed", confined: "quarantined and confined", "agents silent": "with silent agents" };
 
-/** Sets what a host has put in backticks as code. @param {string} text */
-const withCode = (text) => text.split("`").map((part, at) => (at % 2 ? make("code", "", part) : part));
+/** Sets the commands that a host has put in backticks as code. Other backticks are part of a name. @param {string} text */
+const withCode = (text) => text.split(/`(qmesh [a-z][^`]*)`/).map((part, at) => (at % 2 ? make("code", "", part) : part));
 
 /** @param {StatusView} status @param {Openers} open */
 function attentionLines(status, open) {

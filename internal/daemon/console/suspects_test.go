@@ -87,3 +87,25 @@ func TestAnAlarmDoesNotMoveThePageAndEnterFindsAHostAgain(t *testing.T) {
 		t.Errorf("the page has moved from %v to %v", before, top())
 	}
 }
+
+func TestLongNamesOfSuspectsCanBeReadAndBackticksInANameStay(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-a a-x")
+	const long = "substation_north_harbour_relay_number_twelve"
+	body.Hosts[3].Name, body.Authorities[0].Name = long, "the `north` grid"
+	mesh, page := watched(t, body, "b", "c", long)
+	mesh.Do("a", func(n *node.Node) {
+		n.Env.Mishaps.Fire(core.Mishap{Kind: core.FalseShare, Count: 1, Path: core.Path{0, 3}})
+	})
+	page.Await("#suspects", long+"\tconfirmed")
+	for _, width := range []int{1280, 360} {
+		page.MustSetViewport(width, 800, 1, false)
+		cut := page.MustEval(`() => [...document.querySelectorAll("#suspects, #suspects td, #suspects td button")].filter((e) => e.scrollWidth > e.clientWidth).map((e) => e.textContent)`)
+		if len(cut.Arr()) > 0 {
+			t.Errorf("at a width of %d these are cut: %v", width, cut)
+		}
+	}
+	mesh.Stop("c")
+	page.Await("#attention", "the `north` grid: the loss of one more")
+}
