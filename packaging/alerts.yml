@@ -77,7 +77,11 @@ groups:
           runbook: docs/runbook.md#rounds-are-not-saved
 
       - alert: QmeshNoVotesToSpare
-        expr: quantile by (authority) (0.5, qmesh_authority_spare_hosts) == 0
+        # A voter that keeps coming and going makes the spare unknown, which must not end the page.
+        expr: >-
+          quantile by (authority) (0.5, qmesh_authority_spare_hosts) == 0
+          or (quantile by (authority) (0.5, last_over_time(qmesh_authority_spare_hosts[1d])) <= 0
+          unless on (authority) qmesh_authority_spare_hosts) and on (authority) qmesh_authority_quiet
         for: 1m
         labels: {severity: page}
         annotations:

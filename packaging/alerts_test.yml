@@ -57,6 +57,21 @@ tests:
           - {labels: '{alertname="QmeshRoundsNearDeadline"}', value: 1}
           - {labels: '{alertname="QmeshManifestLag"}', value: 1}
 
+  - name: a spare that was 0 and is now unknown still pages
+    interval: 10s
+    input_series:
+      - {series: 'qmesh_ready{instance="a"}', values: 1x90}
+      - {series: 'qmesh_authority_spare_hosts{authority="north",instance="a"}', values: 0 0 stale}
+      - {series: 'qmesh_authority_quiet{authority="north",instance="a"}', values: 0x90}
+      - {series: 'qmesh_authority_spare_hosts{authority="south",instance="a"}', values: 2 2 stale}
+      - {series: 'qmesh_authority_quiet{authority="south",instance="a"}', values: 0x90}
+      - {series: 'qmesh_authority_spare_hosts{authority="retired",instance="a"}', values: 0 0 stale}
+    promql_expr_test:
+      - expr: count by (authority) (ALERTS{alertstate="firing",alertname="QmeshNoVotesToSpare"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{authority="north"}', value: 1}
+
   - name: a lost quorum pages once, also while its failed rounds are still in the window
     interval: 10s
     input_series:

@@ -146,6 +146,30 @@ func TestPrintingACredentialLeavesARotationToTheHost(t *testing.T) {
 	})
 }
 
+func TestHostThatRefusesItsAgentsIsNotReady(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b a-c a-d b-c b-d c-d a-e b-e"))
+		folder := mesh.Folder("a")
+		credential, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
+		restore := mesh.Backup("a")
+		mesh.Stop("a")
+		mesh.Stop("e")
+		tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+		restore()
+		status := func() string {
+			_, said := hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.OperatorServiceStatusProcedure, credential, "{}")
+			return strings.ReplaceAll(string(said), " ", "")
+		}
+		time.Sleep(time.Minute)
+		if said := status(); !strings.Contains(said, "refusesitsagents") || strings.Contains(said, `"ready":true`) {
+			t.Errorf("its status is %s", said)
+		}
+		mesh.Start("e")
+		hosttest.Eventually(t, "the host to be ready", func() bool { return strings.Contains(status(), `"ready":true`) })
+	})
+}
+
 func TestRestoredFolderRevivesNoCredentialWithNoNeighbour(t *testing.T) {
 	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {

@@ -32,6 +32,8 @@ type follower struct {
 	// conn carries it, and had brought taken bytes at the last look.
 	conn  *connection
 	taken int64
+	// unchecked is a stream whose agent no ping reaches.
+	unchecked bool
 	// deliver must not block. It returns false if the follower is too far behind to take more.
 	deliver func(*qmeshv1.Events) bool
 	// end is called once, unless the follower detaches first.

@@ -56,6 +56,9 @@ func (v authorityView) words(f watch.Finding) string {
 		return "its last rounds went without " + some(hosts)
 	case watch.AgentsSilent:
 		return fmt.Sprintf("%d of its %d agents have stopped voting: %s", len(v.GetSilentAgents()), agents, some(v.GetSilentAgents()))
+	case watch.AgentsUnchecked:
+		return fmt.Sprintf("no option can win without %d agents that are not checked, and could be frozen: at %s they stream motions over HTTP/1 or through a proxy. "+
+			"Have them use Poll, or HTTP/2 with no proxy", f.Count, some(hosts))
 	case watch.OldVotersLost:
 		return fmt.Sprintf("too few of its %d old voting hosts are left for a quorum, and they have not handed over", f.Count)
 	case watch.OldVotersUnseen:

@@ -18,11 +18,11 @@ const (
 )
 
 // follow passes batches of events to visit, until ctx ends or visit returns an error.
-func (s *Server) follow(ctx context.Context, interest *qmeshv1.FollowRequest, visit func(*qmeshv1.Events) error) error {
+func (s *Server) follow(ctx context.Context, interest *qmeshv1.FollowRequest, unchecked bool, visit func(*qmeshv1.Events) error) error {
 	batches := make(chan *qmeshv1.Events, maxUnsent)
 	var ended error
 	who := &follower{
-		who: callerOf(ctx), interest: interest, conn: connectionOf(ctx),
+		who: callerOf(ctx), interest: interest, conn: connectionOf(ctx), unchecked: unchecked,
 		deliver: func(events *qmeshv1.Events) bool {
 			select {
 			case batches <- events:
@@ -54,10 +54,10 @@ func (s *Server) follow(ctx context.Context, interest *qmeshv1.FollowRequest, vi
 }
 
 // followOn is follow, and resumes from the cursor for as long as that is wanted.
-func (s *Server) followOn(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest], wanted func() bool, visit func(*qmeshv1.Events) error) error {
+func (s *Server) followOn(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest], unchecked bool, wanted func() bool, visit func(*qmeshv1.Events) error) error {
 	for {
 		cursor := r.Msg.GetCursor()
-		err := s.follow(ctx, r.Msg, func(events *qmeshv1.Events) error {
+		err := s.follow(ctx, r.Msg, unchecked, func(events *qmeshv1.Events) error {
 			cursor = events.GetCursor()
 			return visit(events)
 		})
@@ -72,7 +72,7 @@ func (s *Server) followOn(ctx context.Context, r *connect.Request[qmeshv1.Follow
 }
 
 func (s agentService) Follow(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest], stream *connect.ServerStream[qmeshv1.Events]) error {
-	return s.followOn(ctx, r, func() bool { return true }, stream.Send)
+	return s.followOn(ctx, r, beyondPings(ctx, r.Header()), func() bool { return true }, stream.Send)
 }
 
 func (s agentService) Poll(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest]) (*connect.Response[qmeshv1.Events], error) {
@@ -84,7 +84,7 @@ func (s agentService) Poll(ctx context.Context, r *connect.Request[qmeshv1.Follo
 	defer cancel()
 	var answer *qmeshv1.Events
 	var timer *time.Timer
-	err := s.followOn(ctx, r, func() bool { return answer == nil }, func(events *qmeshv1.Events) error {
+	err := s.followOn(ctx, r, false, func() bool { return answer == nil }, func(events *qmeshv1.Events) error {
 		answer = events
 		if wait == 0 || len(events.GetMotions())+len(events.GetResults())+len(events.GetAlarms()) > 0 {
 			return errResume

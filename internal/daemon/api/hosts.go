@@ -190,6 +190,7 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 		}
 		list(kind.words, names)
 	}
+	list("starting again and again", hostNames(s.node.Env.Manifest(), s.watch.KeepStarting()))
 	list("suspect, in rank (see qmesh suspects)", s.suspectNames())
 	list("accusing many hosts, and perhaps lying", s.accuserNames())
 	list("whose earlier key is proved guilty, and that await readmission or revocation, and vote meanwhile", s.unsettled())

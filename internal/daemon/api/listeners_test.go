@@ -71,3 +71,40 @@ func TestStatusNamesFrozenAndEndedAgentsWhileNoRoundIsHeld(t *testing.T) {
 		want(10*time.Second, false, "d")
 	})
 }
+
+func TestSpareIsUnknownWhileItHangsOnAgentsThatNoPingReaches(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	for _, proxy := range []bool{false, true} {
+		hosttest.Test(t, func(t *testing.T) {
+			mesh := startSquare(t)
+			for _, agent := range fourHosts {
+				transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+					return hosttest.Dial(ctx, mesh.Socket(agent))
+				}}
+				transport.Protocols.SetUnencryptedHTTP2(proxy)
+				transport.Protocols.SetHTTP1(!proxy)
+				_, credential := mesh.Dial(agent)
+				request := connect.NewRequest(&qmeshv1.FollowRequest{Motions: true})
+				request.Header().Set("Authorization", "Bearer "+credential)
+				if proxy {
+					request.Header().Set("X-Forwarded-For", "192.0.2.1")
+				}
+				checked(qmeshv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, "http://localhost").Follow(t.Context(), request))(t)
+			}
+			want := func(unknown bool) {
+				t.Helper()
+				time.Sleep(time.Minute)
+				view := checked(operatorOn(t, mesh, "a").Status(t.Context(), connect.NewRequest(&qmeshv1.StatusRequest{})))(t).Msg.GetAuthorities()[0]
+				if view.GetSpareUnknown() != unknown || (len(view.GetConcerns()) > 0) != unknown || len(view.GetSilentAgents()) > 0 {
+					t.Errorf("with a proxy %t, the spare is unknown %t, and it says %q", proxy, view.GetSpareUnknown(), view.GetConcerns())
+				}
+			}
+			want(true)
+			for _, agent := range fourHosts[1:] {
+				hosttest.KeepVoting(t, mesh.Agent(agent))
+			}
+			want(false)
+		})
+	}
+}

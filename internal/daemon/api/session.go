@@ -35,7 +35,9 @@ var errManyCalls = refuse(connect.CodeInvalidArgument, "a batch holds at most %d
 
 // session is one stream that carries the calls of many agents. It is charged to the credential that opened it.
 type session struct {
-	server *Server
+	// unchecked says that no ping reaches its agent.
+	unchecked bool
+	server    *Server
 	call
 	share *share
 	// running holds the function that cancels each follow and each waiting proposal. It belongs to the loop.
@@ -61,6 +63,7 @@ func (s agentService) Session(ctx context.Context, stream *sessionStream) error 
 		return err
 	}
 	session := &session{call: callOf(ctx), server: s.Server, share: share, running: map[uint64]func(){}, wake: make(chan struct{}, 1), written: make(chan struct{}, 1)}
+	session.unchecked = beyondPings(ctx, stream.RequestHeader())
 	defer s.loop.Do(func(*node.Node) { session.end() })
 	ctx, cancel := context.WithCancel(ctx)
 	var writer sync.WaitGroup
@@ -230,7 +233,7 @@ func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest)
 	}
 	release := sync.OnceFunc(func() { who.share.adjust(decodedBytes, -weight) })
 	f := &follower{
-		who: who, interest: interest, conn: s.conn,
+		who: who, interest: interest, conn: s.conn, unchecked: s.unchecked,
 		deliver: func(events *qmeshv1.Events) bool {
 			if s.full() {
 				return false

@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -128,10 +129,7 @@ func TestOverloadedRelayFailsNoTestForAHostWhoseAnswersAllWaitForIt(t *testing.T
 	w.Host("x").Node.Env.LoadUntil[core.Short] = time.Hour
 	w.lags("y")
 	w.loses(120)
-	w.wantSuspects(1, "x once")
-	if saw := w.look(1).Suspects[0].Reports[0]; saw.Counts[suspect.ExcusedLosses] == 0 || saw.Counts[suspect.LostProbes] > 0 {
-		t.Errorf("the list says of it: %s", saw.Words())
-	}
+	w.wantSuspects(1, "")
 }
 
 func TestRelayFailsNoTestOfMessagesWhileItsTesterIsShortOfTime(t *testing.T) {
@@ -147,10 +145,70 @@ func TestRelayFailsNoTestOfMessagesWhileItsTesterIsShortOfTime(t *testing.T) {
 
 func TestRelayIsNotConfirmedForAHostBehindItThatAloneIsOverloaded(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "SU5", "x confirmed or another")
 	w := onlyWay(t)
 	w.Host("y").Node.Env.LoadUntil[core.Short] = time.Hour
 	w.lags("y")
 	w.loses(120)
 	w.wantSuspects(1, "")
+}
+
+// wantNoFailedTest demands that whoever is listed is so only for its excuses.
+func (w *world) wantNoFailedTest() {
+	w.t.Helper()
+	for _, s := range w.look(1).Suspects {
+		for _, saw := range s.Reports {
+			if saw.Level > suspect.Once || saw.Counts[suspect.LostProbes] > 0 {
+				w.t.Errorf("%s is suspect, %v: %s", w.Hosts[s.Host].Name, saw.Level, saw.Words())
+			}
+		}
+	}
+}
+
+// losesReplies is loses, for votes.
+func (w *world) losesReplies(seconds int, each func(second int)) {
+	path := core.Path{0, w.Host("x").ID, w.Host("y").ID}
+	for second := range seconds {
+		each(second)
+		w.Hosts[0].Do(func(n *node.Node) {
+			n.Env.Mishaps.Fire(core.Mishap{Kind: core.LostReplies, Count: 1, Path: path, Chances: []float64{0, 0.9, 0}})
+		})
+		w.Run(time.Second)
+	}
+}
+
+func TestRelayFailsNoTestForALinkWhoseModemHoldsSeconds(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	link := w.Link(w.Host("x").ID, w.Host("y").ID)
+	w.losesReplies(190, func(second int) { link.Delay = min(time.Duration(second)*125*time.Millisecond, 6*time.Second) })
+	w.wantNoFailedTest()
+}
+
+func TestRelayFailsNoTestForABusyHostThatSendsNoHeartbeatsAndNoEchoes(t *testing.T) {
+	tooltest.Slow(t)
+	w := onlyWay(t)
+	y := w.Host("y")
+	build := y.Node.Relay.Build
+	y.Node.Relay.Build = func(draft *block.Draft) block.Built {
+		for i := range draft.Slices {
+			draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool { return p.Entry.Port() == core.PortWatch })
+		}
+		return build(draft)
+	}
+	w.losesReplies(120, func(int) {
+		y.Do(func(n *node.Node) {
+			n.Env.Net.Send(core.Path{y.ID, w.Host("x").ID}, core.PortRelay, core.ClassRound, []byte{0})
+		})
+	})
+	w.wantNoFailedTest()
+}
+
+func TestDropperIsConfirmedWithinAMinuteThoughOneOfItsLinksLags(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, sim.Layout("a-b a-c b-c a-x x-y x-z x-v"))
+	w.Link(w.Host("x").ID, w.Host("v").ID).Delay = 2 * time.Second
+	w.Run(20 * time.Second)
+	w.drops(w.Host("x").ID, routed)
+	w.losesReplies(55, func(int) {})
+	w.wantSuspects(1, "x confirmed")
 }

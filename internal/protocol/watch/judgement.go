@@ -78,6 +78,7 @@ const (
 	TooFewAgents   // So many are left.
 	WentWithout    // The last rounds did, without its hosts.
 	AgentsSilent
+	AgentsUnchecked // So many, at its hosts, and no option could win without them.
 	OldVotersLost   // Of so many.
 	OldVotersUnseen // The same, but they may have handed over.
 	OldTermVotesOn
@@ -93,6 +94,8 @@ type judge struct {
 	electorate *manifest.Electorate
 	own        round.Status
 	takesPart  bool
+	// hangsOnUnchecked says that no option could win without agents that may be frozen.
+	hangsOnUnchecked bool
 }
 
 // doubt is when a host began to doubt whether a handover has ended, and when it last did.
@@ -211,8 +214,13 @@ func (j *judge) ownPart() {
 
 // voters counts the hosts to spare. A host counts only while its neighbours hear it, it reports no fault, and rounds do not go without it.
 func (j *judge) voters() {
-	var unexplained []core.HostID
-	present, voting := 0, 0
+	var unexplained, unsure []core.HostID
+	present, voting, unchecked := 0, 0, 0
+	// One that keeps starting may well vote in between, so it is left out only where the others are a quorum.
+	enoughSteady := j.electorate.Spare(func(at int) bool {
+		host := j.electorate.Members[at].Host
+		return j.w.canVote(host) && !j.w.keepsStarting(host) && j.Absent(at, host) == nil
+	}) >= 0
 	j.Spare = j.electorate.Spare(func(at int) bool {
 		member, silent := j.electorate.Members[at], 0
 		for _, voter := range j.w.Report(member.Host).Silent {
@@ -220,12 +228,17 @@ func (j *judge) voters() {
 				j.SilentAgents, silent = append(j.SilentAgents, voter.Agent), silent+1
 			}
 		}
-		able := j.w.canVote(member.Host)
+		able := j.w.canVote(member.Host) && (!enoughSteady || !j.w.keepsStarting(member.Host))
 		if able && j.Absent(at, member.Host) != nil {
 			able, unexplained = false, append(unexplained, member.Host)
 		}
 		if able {
 			present, voting = present+len(member.Agents), voting+len(member.Agents)-silent
+			for _, voter := range j.w.Report(member.Host).Unchecked {
+				if voter.Authority == j.id {
+					unsure, unchecked = append(unsure, member.Host), unchecked+1
+				}
+			}
 		} else {
 			j.Missing = append(j.Missing, member.Host)
 		}
@@ -235,7 +248,10 @@ func (j *judge) voters() {
 	last, used := j.Last()
 	lastWon := last.State == round.Saved && !last.Undecided
 	switch {
-	case j.Spare < 0 || j.electorate.Wins(voting):
+	case j.Spare < 0 || j.electorate.Wins(voting-unchecked):
+	case j.electorate.Wins(voting):
+		j.hangsOnUnchecked = true
+		j.note(Concern, AgentsUnchecked, unchecked, slices.Compact(unsure)...)
 	case !j.electorate.Wins(present) || used && !lastWon:
 		j.Spare = 0
 		j.note(Stop, TooFewAgents, voting)
@@ -279,7 +295,7 @@ func (j *judge) margin() {
 		j.Spare, j.SpareUnknown = 0, true
 		j.doubtUnsaved(last)
 	}
-	if j.Spare >= 0 && (j.countsOnUnwitnessed() || w.env.Now() < w.reach.rejoinedUntil) {
+	if j.Spare >= 0 && (j.countsOnSilence() || j.hangsOnUnchecked) {
 		j.Spare, j.SpareUnknown = 0, true
 	}
 }
@@ -290,19 +306,6 @@ func (j *judge) doubtUnsaved(last Mark) {
 	if at >= 0 && !j.mendedSince(last.Opened) && !slices.ContainsFunc(j.Findings, func(f Finding) bool { return f.Gravity > Concern }) {
 		j.Findings[at].Gravity = Doubt
 	}
-}
-
-// countsOnUnwitnessed reports whether a voter that seems well lies behind a quarantined host, and has not just been in a tally.
-func (j *judge) countsOnUnwitnessed() bool {
-	last, _ := j.Last()
-	fresh := last.term == j.spec().Term && j.w.env.Wall().Sub(last.Opened) < lostAfterSilence*tick
-	for at, member := range j.electorate.Members {
-		seen := j.w.reach.witnessed.Has(int(member.Host)) || fresh && last.counted.Has(at)
-		if !seen && !slices.Contains(j.Missing, member.Host) {
-			return true
-		}
-	}
-	return false
 }
 
 // lastQuorumStands reports whether the hosts in the last tally all still run, and gave their ballots in spite of any fault that they report.

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch/suspect"
 )
 
 // rests reports whether a link goes without this instant's heartbeat, which would move two logs that must then be audited.
@@ -23,6 +24,20 @@ func (w *Watch) silenceLimit(host core.HostID) int {
 		return lostAfterSilence + int(pace.RestPeriod/tick)
 	}
 	return lostAfterSilence
+}
+
+func (w *Watch) beatOverdue(host core.HostID) bool {
+	period := pace.QuietPeriod
+	if w.relay.Rests(host) {
+		period = pace.RestPeriod
+	}
+	return w.env.Now() > w.neighbour(host).heardAt+period+suspect.LagsAfter
+}
+
+// Lags implements suspect.Links.
+func (w *Watch) Lags(host core.HostID) bool {
+	declared := 2 * w.env.Manifest().Line(w.env.Self, host).Time(0)
+	return w.beats(host) && (w.Trip(host) > declared+suspect.LagsAfter || w.beatOverdue(host) || w.neighbour(host).misses)
 }
 
 // slowLinks returns the links that an end reports as slow.

@@ -12,16 +12,19 @@ const goneAfter = 30
 
 // Listens takes a sign that one of this host's agents would see a motion.
 func (w *Watch) Listens(agent manifest.AgentID) {
-	if w.gone(agent) {
+	if w.long(w.listeners[agent]) {
 		w.env.After(0, w.report)
 	}
 	w.listeners[agent] = w.ticks
 }
 
-func (w *Watch) gone(agent manifest.AgentID) bool { return w.ticks-w.listeners[agent] > goneAfter }
+// MayListen takes a sign that one of them follows motions, in a way that would look the same if it were frozen.
+func (w *Watch) MayListen(agent manifest.AgentID) { w.connected[agent] = w.ticks }
 
-// goneVoters returns the votes of this host's agents that do not listen.
-func (w *Watch) goneVoters() (voters []round.Voter) {
+func (w *Watch) long(since int) bool { return w.ticks-since > goneAfter }
+
+// quietVoters returns the votes of this host's agents that do not listen, and of those for which it cannot tell.
+func (w *Watch) quietVoters() (gone, unchecked []round.Voter) {
 	m := w.env.Manifest()
 	for id := range manifest.AuthorityID(len(m.Authorities)) {
 		if m.Authorities[id].Retired || !w.rounds.Serves(id) || !m.VotesIn(w.env.Self, id) {
@@ -30,10 +33,14 @@ func (w *Watch) goneVoters() (voters []round.Voter) {
 		e := m.Electorate(id)
 		self, _ := e.Member(w.env.Self)
 		for _, agent := range e.Members[self].Agents {
-			if w.gone(agent) {
-				voters = append(voters, round.Voter{Authority: id, Agent: agent})
+			switch voter := (round.Voter{Authority: id, Agent: agent}); {
+			case !w.long(w.listeners[agent]):
+			case w.long(w.connected[agent]):
+				gone = append(gone, voter)
+			case w.unanswered[voter] < silentAfter:
+				unchecked = append(unchecked, voter)
 			}
 		}
 	}
-	return voters
+	return gone, unchecked
 }

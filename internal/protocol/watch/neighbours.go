@@ -18,6 +18,9 @@ const (
 	maxLead = 100 * 365 * 24 * time.Hour
 )
 
+// The flags of a heartbeat are part of the wire format.
+const beatConfirmed, beatMisses = 1, 2
+
 // neighbour is what this host has lately heard over one link.
 type neighbour struct {
 	silent, unconnected int
@@ -30,8 +33,10 @@ type neighbour struct {
 	heard           bool
 	// confirmed says that another of its neighbours agrees with its clock.
 	confirmed bool
-	// It was last sent a heartbeat at beatAt.
-	beatAt time.Duration
+	// misses says that this host's heartbeat was overdue there.
+	misses bool
+	// It was last sent a heartbeat at beatAt. Its own last came at heardAt, unless the connection began then.
+	beatAt, heardAt time.Duration
 }
 
 // behind returns by how much, at the least, this host's clock is behind the neighbour's. It is negative if it is ahead.
@@ -45,7 +50,7 @@ func (w *Watch) linkUp(host core.HostID) {
 	if n.barren {
 		unconnected = n.unconnected + 1
 	}
-	*n = neighbour{met: true, barren: true, unconnected: unconnected}
+	*n = neighbour{met: true, barren: true, unconnected: unconnected, heardAt: w.env.Now()}
 	w.repeatSoon()
 }
 
@@ -89,20 +94,27 @@ func (w *Watch) beat(host core.HostID) {
 	packet := wire.Writer{kindHeartbeat}
 	packet.Int(w.env.Wall().UnixMilli())
 	packet.Int(n.lead.Milliseconds())
-	packet.Bool(len(agreeing) > 1 || (len(agreeing) == 1 && agreeing[0] != n))
+	var flags byte
+	if len(agreeing) > 1 || (len(agreeing) == 1 && agreeing[0] != n) {
+		flags |= beatConfirmed
+	}
+	if w.beatOverdue(host) {
+		flags |= beatMisses
+	}
+	packet.Byte(flags)
 	n.beatAt = w.env.Now()
 	n.greeted = w.env.Net.Send(core.Path{w.env.Self, host}, core.PortWatch, core.ClassAudit, packet)
 }
 
 func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
-	sent, theirLead, confirmed := r.Int(), r.Int(), r.Bool()
+	sent, theirLead, flags := r.Int(), r.Int(), r.Below(2*beatMisses)
 	if r.Finish() != nil {
 		return
 	}
 	w.env.HearClock(from, time.UnixMilli(sent))
 	n := w.neighbour(from)
 	*n = neighbour{
-		met: true, greeted: n.greeted, beatAt: n.beatAt, heard: true, confirmed: confirmed,
+		met: true, greeted: n.greeted, beatAt: n.beatAt, heardAt: w.env.Now(), heard: true, confirmed: flags&beatConfirmed != 0, misses: flags&beatMisses != 0,
 		lead:      min(max(w.env.Wall().Sub(time.UnixMilli(sent)), -maxLead), maxLead),
 		theirLead: time.Duration(min(max(theirLead, -maxLead.Milliseconds()), maxLead.Milliseconds())) * time.Millisecond,
 	}

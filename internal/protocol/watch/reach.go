@@ -35,16 +35,16 @@ type reach struct {
 	// lost holds the links from which the rest was worked out. It is nil once the manifest or a host's standing has changed.
 	lost    map[manifest.Link]bool
 	outages map[core.HostID]Outage
-	// witnessed holds the hosts whose loss this one would hear of, since no quarantined host lies between.
+	// witnessed is worked out when it is first needed after a Refresh.
 	witnessed wire.Bits
+	// settlesAt is when each host that has started or come back will have reported.
+	settlesAt map[core.HostID]time.Duration
 	// links holds the lost links whose ends are both within reach.
 	links []manifest.Link
 	// lostAt is when each link was last found lost.
 	lostAt map[manifest.Link]time.Duration
 	// unreportedUntil is when the hosts that were last cut off will have repeated their reports.
 	unreportedUntil time.Duration
-	// rejoinedUntil is the same, for the last time that this host was cut off from most of the mesh.
-	rejoinedUntil time.Duration
 }
 
 func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b), B: max(a, b)} }
@@ -55,19 +55,17 @@ func (w *Watch) Refresh() {
 	for link := range lost {
 		w.reach.lostAt[link] = w.env.Now()
 	}
-	w.env.Outages.Slow = w.slowLinks()
+	w.env.Outages.Slow, w.reach.witnessed = w.slowLinks(), nil
 	if before.lost != nil && maps.Equal(lost, before.lost) {
 		for host := range before.outages {
 			w.troubledAt[host] = w.env.Wall()
 		}
 		return
 	}
-	wasInMinority := w.inMinority()
 	w.reach.lost = lost
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
 	w.env.Outages = core.Outages{Links: lost, Slow: w.env.Outages.Slow}
 	m, reached := w.env.Manifest(), w.flood(lost, func(host core.HostID) bool { return w.env.Standing.Carriage(host) == core.Removed })
-	w.reach.witnessed = w.flood(lost, w.env.Standing.Quarantined)
 	joined := reached
 	if len(lost) > 0 {
 		joined = w.flood(lost, func(core.HostID) bool { return false }) // Votes may cross a removed host.
@@ -95,12 +93,12 @@ func (w *Watch) Refresh() {
 		}
 	}
 	for host, was := range before.outages {
-		if was.Reach == CutOff && w.Reach(host) == Reached && w.PastStartup() {
+		if w.Reach(host) != Reached || !w.PastStartup() {
+			continue
+		}
+		if w.unsettle(host); was.Reach == CutOff {
 			w.reach.unreportedUntil = w.env.Now() + w.repeatGap() + tick
 		}
-	}
-	if wasInMinority && !w.inMinority() {
-		w.reach.rejoinedUntil = w.reach.unreportedUntil
 	}
 }
 

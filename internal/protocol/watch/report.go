@@ -2,7 +2,6 @@ package watch
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,8 +46,9 @@ type Report struct {
 	// Lost and Skewed list neighbours: those that it does not hear, and those whose clocks differ from its own.
 	Lost, Skewed []core.HostID
 	// Slow lists those whose links carry far less than is declared.
-	Slow   []core.HostID
-	Silent []round.Voter
+	Slow []core.HostID
+	// Silent lists the agents that have stopped voting, and Unchecked those that may be frozen, for all that it can tell.
+	Silent, Unchecked []round.Voter
 	// Conflicts holds, for each authority that has one, the slot of a tally that is void or whose id was saved twice.
 	Conflicts []tally.Slot
 	// Doubting lists the authorities in which it cannot hand over, since it doubts its disk and a referee is away.
@@ -71,7 +71,7 @@ func (h *heldReport) replace(next *Report, now time.Time) {
 }
 
 func (r *Report) empty() bool {
-	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Slow)+len(r.Silent)+len(r.Conflicts)+len(r.Doubting) == 0
+	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Slow)+len(r.Silent)+len(r.Unchecked)+len(r.Conflicts)+len(r.Doubting) == 0
 }
 
 // concernsAll reports whether hosts of any region act on it, when they choose trees, or judge a manifest or a release.
@@ -84,24 +84,50 @@ func (r *Report) Put(w *wire.Writer) {
 	w.Byte(byte(r.Faults))
 	wire.PutList(w, r.Lost[:min(len(r.Lost), maxListed)], wire.PutID)
 	wire.PutList(w, r.Skewed[:min(len(r.Skewed), maxListed)], wire.PutID)
-	wire.PutList(w, r.Silent[:min(len(r.Silent), maxListed)], func(w *wire.Writer, v round.Voter) {
-		wire.PutID(w, v.Authority)
-		wire.PutID(w, v.Agent)
-	})
+	putVoters(w, r.Silent)
 	wire.PutList(w, r.Conflicts[:min(len(r.Conflicts), maxListed)], func(w *wire.Writer, slot tally.Slot) { slot.Put(w) })
 	wire.PutList(w, r.Doubting[:min(len(r.Doubting), maxListed)], wire.PutID)
 	wire.PutList(w, r.Slow[:min(len(r.Slow), maxListed)], wire.PutID)
+	if len(r.Unchecked) > 0 {
+		putVoters(w, r.Unchecked)
+	}
+}
+
+func putVoters(w *wire.Writer, voters []round.Voter) {
+	wire.PutList(w, voters[:min(len(voters), maxListed)], func(w *wire.Writer, v round.Voter) {
+		wire.PutID(w, v.Authority)
+		wire.PutID(w, v.Agent)
+	})
+}
+
+func readVoters(r *wire.Reader) []round.Voter {
+	return wire.List(r, maxListed, func(r *wire.Reader) round.Voter {
+		return round.Voter{Authority: wire.ID[manifest.AuthorityID](r), Agent: wire.ID[manifest.AgentID](r)}
+	})
 }
 
 func readReport(r *wire.Reader) *Report {
-	return &Report{
+	report := &Report{
 		Faults: Faults(r.Below(2 * int(OffRelease))), Lost: wire.List(r, maxListed, wire.ID[core.HostID]), Skewed: wire.List(r, maxListed, wire.ID[core.HostID]),
-		Silent: wire.List(r, maxListed, func(r *wire.Reader) round.Voter {
-			return round.Voter{Authority: wire.ID[manifest.AuthorityID](r), Agent: wire.ID[manifest.AgentID](r)}
-		}),
-		Conflicts: wire.List(r, maxListed, tally.ReadSlot), Doubting: wire.List(r, maxListed, wire.ID[manifest.AuthorityID]),
+		Silent: readVoters(r), Conflicts: wire.List(r, maxListed, tally.ReadSlot), Doubting: wire.List(r, maxListed, wire.ID[manifest.AuthorityID]),
 		Slow: wire.List(r, maxListed, wire.ID[core.HostID]),
 	}
+	if r.Left() > 0 {
+		report.Unchecked = readVoters(r)
+	}
+	return report
+}
+
+// votersAt returns those that vote at a host, in order and each once.
+func votersAt(m *manifest.Manifest, host core.HostID, voters []round.Voter) []round.Voter {
+	slices.SortFunc(voters, byVoter)
+	return slices.DeleteFunc(slices.Compact(voters), func(v round.Voter) bool {
+		if int(v.Authority) >= len(m.Authorities) {
+			return true
+		}
+		_, votes := slices.BinarySearch(m.Authorities[v.Authority].Voters, v.Agent)
+		return !votes || m.Agents[v.Agent].Host != host
+	})
 }
 
 func byVoter(a, b round.Voter) int {
@@ -110,7 +136,8 @@ func byVoter(a, b round.Voter) int {
 
 // Own returns what is wrong with this host now.
 func (w *Watch) Own() *Report {
-	own := &Report{Skewed: w.skewed(), Silent: w.goneVoters()}
+	own := &Report{Skewed: w.skewed()}
+	own.Silent, own.Unchecked = w.quietVoters()
 	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
 		if w.lost(host) {
 			own.Lost = append(own.Lost, host)
@@ -157,14 +184,8 @@ func (w *Watch) takeReport(from core.HostID, r *wire.Reader) {
 	report.Lost, report.Skewed = slices.DeleteFunc(report.Lost, stranger), slices.DeleteFunc(report.Skewed, stranger)
 	report.Slow = slices.DeleteFunc(report.Slow, stranger)
 	report.Conflicts = slices.DeleteFunc(report.Conflicts, func(slot tally.Slot) bool { return slot.Number == 0 || int(slot.Authority) >= len(m.Authorities) })
-	slices.SortFunc(report.Silent, byVoter)
-	report.Silent = slices.DeleteFunc(slices.Compact(report.Silent), func(v round.Voter) bool {
-		if int(v.Authority) >= len(m.Authorities) {
-			return true
-		}
-		_, votes := slices.BinarySearch(m.Authorities[v.Authority].Voters, v.Agent)
-		return !votes || m.Agents[v.Agent].Host != from
-	})
+	report.Silent = votersAt(m, from, report.Silent)
+	report.Unchecked = slices.DeleteFunc(votersAt(m, from, report.Unchecked), func(v round.Voter) bool { return slices.Contains(report.Silent, v) })
 	if held != nil && len(report.Lost) < len(held.Lost) { // A part of the mesh may have come back.
 		w.repeatSoon()
 	}
@@ -172,39 +193,9 @@ func (w *Watch) takeReport(from core.HostID, r *wire.Reader) {
 		held = &heldReport{Report: &Report{}}
 		w.reports[from] = held
 	}
+	w.showedLife(from)
 	held.replace(report, w.env.Wall())
 	held.sequence, held.heardAt = sequence, w.env.Now()
-}
-
-// hostRestarted drops what was said of a host's last incarnation, and by it.
-func (w *Watch) hostRestarted(host core.HostID) {
-	if host == w.env.Self {
-		return
-	}
-	w.keepLostLinks(host)
-	delete(w.reports, host)
-	delete(w.audience.watchers, host)
-	started := !w.rekeyed[host]
-	delete(w.rekeyed, host)
-	for _, neighbour := range w.env.Manifest().Neighbours(host) {
-		if held := w.reports[neighbour]; held != nil && started {
-			held.Lost = slices.DeleteFunc(held.Lost, func(lost core.HostID) bool { return lost == host })
-		}
-	}
-	w.troubledAt[host], w.startedAt[host] = w.env.Wall(), w.env.Now()
-	w.repeatSoon()
-}
-
-// keepLostLinks keeps the links that a restarted host had lost, until it has had the time to say so again. Its own restart may mend any other.
-func (w *Watch) keepLostLinks(restarted core.HostID) {
-	maps.DeleteFunc(w.lostUntil, func(link [2]core.HostID, _ time.Duration) bool { return link[1] == restarted })
-	if held := w.reports[restarted]; held != nil && !w.env.Standing.Quarantined(restarted) {
-		for _, other := range held.Lost {
-			if w.Reach(other) != Reached {
-				w.lostUntil[[2]core.HostID{restarted, other}] = w.env.Now() + startupGrace + w.reportGap() + lostAfterUnconnected*tick
-			}
-		}
-	}
 }
 
 // Report returns a host's last report. It is empty for one that is out of reach or quarantined.

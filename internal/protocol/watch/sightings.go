@@ -65,8 +65,8 @@ func (w *Watch) Broken(path core.Path, since time.Duration) bool {
 		}
 	}
 	return slices.ContainsFunc(path, func(host core.HostID) bool {
-		last, was := w.startedAt[host]
-		return was && last >= since || w.Reach(host) != Reached
+		start, was := w.starts[host]
+		return was && start.last >= since || w.Reach(host) != Reached
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// An honest relay loses packets when it stalls, or a link of it is full or reset. Only it knows, so each echo says so. A liar
+// An honest relay loses packets when it stalls, or a link of it is full, lags or is reset. Only it knows, so each echo says so. A liar
 // gains little by that, since it could as well pass the tests: one that keeps making excuses is named for them.
 
 const (
@@ -22,6 +22,9 @@ const (
 	namedExcuses, lastingExcuses, excusesLapse = 3, int(Lasts / episodeGap), 3 * time.Minute
 )
 
+// LagsAfter is how late heartbeats must be to show a queue that a relay cannot see: in a modem, or in the host beyond.
+const LagsAfter = 1500 * time.Millisecond
+
 // cause is a set of reasons for a loss. The bits are part of the wire format.
 type cause byte
 
@@ -29,7 +32,8 @@ const (
 	strained cause = 1 << iota
 	linkFull
 	linkReset
-	anyCause = strained | linkFull | linkReset
+	linkLags
+	anyCause = strained | linkFull | linkReset | linkLags
 )
 
 // excuse is a host's word on its link to another, or on itself.
@@ -71,7 +75,7 @@ func (l *Lookout) noteStrain() {
 	}
 }
 
-func (l *Lookout) noteFullLinks() {
+func (l *Lookout) noteLinks() {
 	m := l.env.Manifest()
 	for _, host := range m.Neighbours(l.env.Self) {
 		most := fullBytes
@@ -82,6 +86,9 @@ func (l *Lookout) noteFullLinks() {
 		}
 		if l.relay.Queued(host) > most {
 			l.noteOwn(host, linkFull)
+		}
+		if l.links.Lags(host) {
+			l.noteOwn(host, linkLags)
 		}
 	}
 }
@@ -124,10 +131,12 @@ func readExcuses(r *wire.Reader) []told {
 
 func (l *Lookout) takeExcuses(by core.HostID, all []told) {
 	m, now := l.env.Manifest(), l.env.Now()
-	l.toldAt[by] = now
 	for _, t := range all {
-		if t.cause == strained && t.other == by || (t.cause == linkFull || t.cause == linkReset) && m.Active(t.other) && m.Linked(by, t.other) {
-			l.others[excuse{by, t.other, t.cause}] = now - t.age
+		if t.cause == strained && t.other == by || (t.cause == linkFull || t.cause == linkReset || t.cause == linkLags) && m.Active(t.other) && m.Linked(by, t.other) {
+			e := excuse{by, t.other, t.cause}
+			if last, known := l.others[e]; !known || last < now-t.age { // Echoes may overtake each other.
+				l.others[e] = now - t.age
+			}
 		}
 	}
 }
@@ -145,7 +154,7 @@ func (l *Lookout) excusesOn(path core.Path, since time.Duration, causes cause) (
 			table = l.own
 		}
 		for _, other := range path[max(0, at-1):min(len(path), at+2)] {
-			for c := strained; c <= linkReset; c <<= 1 {
+			for c := strained; c <= linkLags; c <<= 1 {
 				if last, ok := table[excuse{by, other, c}]; ok && c&causes != 0 && last >= since {
 					found = append(found, excuse{by, other, c})
 				}

@@ -44,6 +44,8 @@ const likelyWeight, testedWeight = 50, 80
 type Links interface {
 	// Trip returns the round trip to a neighbour by their last heartbeats, or 0.
 	Trip(neighbour core.HostID) time.Duration
+	// Lags reports whether the heartbeats of that link are LagsAfter late, either way.
+	Lags(neighbour core.HostID) bool
 	// Broken reports whether a host or a link of a path has been down or starting at or after a time of Loop.Now.
 	Broken(path core.Path, since time.Duration) bool
 	// SaysUncounted reports whether a host says that its ballots are not counted, and knows of nothing else that is wrong with it.
@@ -134,8 +136,9 @@ func isHint(kind core.MishapKind) bool { return kind == core.SilentVoter || kind
 func (l *Lookout) Tick() {
 	now := l.env.Now()
 	l.forgetExcuses()
+	l.past = slices.DeleteFunc(l.past, func(t *test) bool { return now-t.began > excusesKept })
 	l.noteStrain()
-	l.noteFullLinks()
+	l.noteLinks()
 	l.watchNeighbours(now - l.tickedAt)
 	l.tickedAt = now
 	l.stepTest()

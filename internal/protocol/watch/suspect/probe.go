@@ -84,7 +84,7 @@ func (l *Lookout) Receive(p core.Packet, r *wire.Reader) {
 	if kind != kindProbe {
 		excuses = readExcuses(r)
 	}
-	switch t := l.test; {
+	switch {
 	case r.Finish() != nil || p.Flooded:
 	case kind == kindProbe && l.askers.Take(p.Inlet(), now, echoGap, echoBurst):
 		class, echo := core.ClassMessage, kindEcho
@@ -98,10 +98,18 @@ func (l *Lookout) Receive(p core.Packet, r *wire.Reader) {
 		packet.Count(int(min(l.links.Trip(p.Inlet().Neighbour).Milliseconds(), maxHopMillis)))
 		l.putExcuses(&packet)
 		l.env.Net.Send(p.Path.Reversed(), core.PortWatch, class, packet)
-	case kind != kindProbe && t != nil && number-t.id < uint64(len(t.probes)):
-		if sent := t.probes[number-t.id]; !sent.echoed && slices.Equal(sent.path, p.Path.Reversed()) {
-			sent.echoed, sent.slow, sent.trip, sent.lastHop = true, kind == kindSlowEcho, now-sent.sentAt, lastHop
-			l.takeExcuses(p.Origin, excuses)
+	case kind != kindProbe:
+		// An echo that comes after its test still says why: a busy host's all do.
+		for _, t := range l.past {
+			if number-t.id >= uint64(len(t.probes)) {
+				continue
+			}
+			if sent := t.probes[number-t.id]; !sent.echoed && slices.Equal(sent.path, p.Path.Reversed()) {
+				sent.echoed, sent.slow, sent.trip, sent.lastHop = true, kind == kindSlowEcho, now-sent.sentAt, lastHop
+				if l.takeExcuses(p.Origin, excuses); t == l.test {
+					l.toldAt[p.Origin] = now
+				}
+			}
 		}
 	}
 }
@@ -120,7 +128,9 @@ func (l *Lookout) outcomeOf(pairs []pair, among func(through *probe) bool) (o ou
 		case !p.to.echoed:
 			o.unreached++
 		case !p.through.echoed:
-			o.lost++
+			if l.env.Now() > p.through.sentAt+p.to.trip+margin+LagsAfter { // Until then it may be on its way.
+				o.lost++
+			}
 		case p.through.trip > p.to.trip+margin:
 			o.late++
 		}

@@ -37,6 +37,8 @@ type tester struct {
 	prefix               []byte
 	test                 *test
 	tests, forUnanswered pace.Allowance
+	// past holds the tests whose echoes are still taken, the present one included.
+	past []*test
 	// cleared holds until when each hop is.
 	cleared map[hop]time.Duration
 
@@ -80,7 +82,7 @@ func (l *Lookout) mayTest() bool {
 }
 
 func (l *Lookout) begin(t *test) {
-	t.id, t.began, l.test = l.env.Rand.Uint64(), l.env.Now(), t
+	t.id, t.began, l.test, l.past = l.env.Rand.Uint64(), l.env.Now(), t, append(l.past, t)
 	l.stepTest()
 }
 
@@ -201,12 +203,13 @@ func (l *Lookout) judgeTrace(t *test) {
 
 // unexcused strikes out what the hosts of a path have explained. A relay that is short of time or of room is late with votes, and loses none.
 // In an overloaded mesh messages may wait for longer than a test does, and with them the last host's own excuses.
+// So may anything on a last link that lags. The probes to the relay show what the links before it do.
 func (l *Lookout) unexcused(o outcome, path core.Path, class core.Class, since time.Duration) outcome {
 	losing := linkReset
 	if class != core.ClassRound {
-		losing = anyCause
+		losing = anyCause &^ linkLags
 	}
-	if l.excusesOn(path, since, losing) != nil || l.excusesOn(path[len(path)-1:], since, strained) != nil {
+	if l.excusesOn(path, since, losing) != nil || l.excusesOn(path[len(path)-2:], since, linkLags) != nil || l.excusesOn(path[len(path)-1:], since, strained) != nil {
 		o.lost = 0
 	}
 	if l.excusesOn(path, since, anyCause) != nil {
