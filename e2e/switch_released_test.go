@@ -22,42 +22,24 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// buildReleased builds the commit of a version that stores format 5.
+// buildReleased builds the commit of a version that stores up to format 6, as packaging/release would.
 func buildReleased(t *testing.T, version, commit string) (host build, gateway string) {
 	if exec.Command("git", "-C", harness.Root(), "cat-file", "-e", commit).Run() != nil {
 		t.Skip("this copy of the source lacks the history with commit", commit)
 	}
 	dir := t.TempDir()
-	const steps = `git -C "$0" archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -o . ./cmd/qmesh ./cmd/qmesh-gateway`
-	if output, err := exec.Command("sh", "-c", steps, harness.Root(), commit, dir).CombinedOutput(); err != nil {
+	const steps = `git -C "$0" archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -ldflags "$3" -o . ./cmd/qmesh ./cmd/qmesh-gateway`
+	named := "-X github.com/quarantine-mesh/qmesh/internal/daemon/release.version=" + version
+	if output, err := exec.Command("sh", "-c", steps, harness.Root(), commit, dir, named).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	return build{version, filepath.Join(dir, "qmesh"), 5}, filepath.Join(dir, "qmesh-gateway")
+	return build{version, filepath.Join(dir, "qmesh"), 6}, filepath.Join(dir, "qmesh-gateway")
 }
 
-func TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing(t *testing.T) {
+// The fleet switches forth, back and forth under load. Then its gateways move on, with all feeders shed.
+func TestFleetOfVersion7SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	switchFromReleased(t, "5", "e7738002", func(north *district, gateway string) {
-		north.shedAll()
-		north.replaceGateways(gateway)
-		north.wantLeftToTheCrew() // Version 5 stored no sign that a permit is not a copy.
-		north.shedAll()
-		north.await(true, "ordered 0 MW, off 0 MW", "restore", "north", "--stage-every", "1s")
-	})
-}
-
-// The tests in field move its gateways on.
-func TestFleetOfVersion6SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing(t *testing.T) {
-	t.Parallel()
-	switchFromReleased(t, "6", "d3151040", func(north *district, _ string) {
-		north.shedAll()
-		north.await(true, "ordered 0 MW, off 0 MW", "restore", "north", "--stage-every", "1s")
-	})
-}
-
-// switchFromReleased switches a fleet forth, back and forth under load. Then it calls a function with this build's gateway.
-func switchFromReleased(t *testing.T, version, commit string, then func(north *district, gateway string)) {
-	old, oldGateway := buildReleased(t, version, commit)
+	old, oldGateway := buildReleased(t, "7.0", "90591010")
 	next, nextGateway := build{own.Version(), harness.Build(t, "cmd/qmesh"), own.NewestFormat}, harness.Build(t, "cmd/qmesh-gateway")
 	main := electorate{"main", strings.Fields("e a b c d f culprit"), time.Second, hosttest.LongDeadline}
 	f := enrolFleet(t, old, square+" e-a e-c f-b f-d culprit-a culprit-f", main)
@@ -89,7 +71,9 @@ func switchFromReleased(t *testing.T, version, commit string, then func(north *d
 		wantQuarantined()
 	}
 
-	then(north, nextGateway)
+	north.shedAll()
+	north.replaceGateways(nextGateway)
+	north.await(true, "ordered 0 MW, off 0 MW", "restore", "north", "--stage-every", "1s")
 	f.wantWaiting("c", waiting)
 	wantPrunedKept()
 	load.wantNothingLost()

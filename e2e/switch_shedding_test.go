@@ -25,8 +25,6 @@ type substation struct {
 	*rtu.DNP3
 	host, name string
 	gateway    *harness.Process
-	// leftOpen says that an earlier gateway has left the breaker so. The close of a last rotation may have come just before it ended.
-	leftOpen bool
 }
 
 // addDistrict writes the office's sheets, before the first manifest.
@@ -34,6 +32,7 @@ func (f *fleet) addDistrict(hosts ...string) *district {
 	d := &district{fleet: f}
 	sheets := map[string]string{
 		"inventory.csv":   string(tooltest.Must(os.ReadFile(f.office()+"/inventory.csv"))) + "dispatcher," + f.names[0] + ",north,proposer,500ms,8s\n",
+		"gateway.toml":    "mesh.relies_on_voters = true", // No voter has a meter.
 		"dispatchers.csv": "dispatcher,limit MW,shortest rotation\ndispatcher,100,1s\n",
 		"feeders.csv":     "feeder,substation,MW,exempt,protocol,address,outstation,trip,close,position,lockout,operations\n",
 	}
@@ -110,29 +109,13 @@ func (d *district) awaitRotation() {
 	hosttest.Eventually(d.t, "the order to go on rotating", func() bool { return d.closes() > before+2 })
 }
 
-// replaceGateways runs another program on the files that the office makes now. No voter has a meter, so the office waives that.
+// replaceGateways runs another program on the same files.
 func (d *district) replaceGateways(program string) {
-	must(d.t, os.WriteFile(filepath.Join(d.office(), "gateway.toml"), []byte("mesh.relies_on_voters = true"), 0o600))
-	d.run("gateways", "--dir", d.office()).Want(0)
 	for _, s := range d.substations {
 		s.gateway.Signal(syscall.SIGTERM)
 		s.gateway.Want(0)
-		s.leftOpen = !s.Closed(0)
 		s.gateway = harness.Start(d.t, nil, program, "run", d.file(s, s.name+".toml"))
 	}
-}
-
-// wantLeftToTheCrew orders a restore that must close nothing, and then closes each breaker by hand.
-func (d *district) wantLeftToTheCrew() {
-	ordered := d.order("restore", "north", "--stage", "100")
-	for _, s := range d.substations {
-		hosttest.Eventually(d.t, s.name+" to finish the restore", func() bool { return lastNumber(s.gateway, `"order finished" slot=`) >= ordered })
-		if s.leftOpen && s.Closed(0) {
-			d.t.Errorf("%s has closed its breaker", s.name)
-		}
-		s.Move(0, true)
-	}
-	d.awaitAllOn()
 }
 
 // lastNumber returns the last that a process has printed behind a text, or 0.

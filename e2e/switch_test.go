@@ -98,7 +98,7 @@ func TestFleetSwitchesProtocolsBackAndForwardAgainAndLosesNothing(t *testing.T) 
 
 func TestMeshVotesAgainOnTheOldReleaseAfterABuildThatDiesOrHangs(t *testing.T) {
 	t.Parallel()
-	old := build{"5", harness.Build(t, "cmd/qmesh"), 5}
+	old := build{"5", harness.Build(t, "cmd/qmesh"), 6}
 	main := electorate{"main", fourHosts, time.Second, hosttest.LongDeadline}
 	f := newFleet(t, old, square, main)
 	f.runFlags = []string{"--start-limit", "3s"}
@@ -122,7 +122,7 @@ func TestMeshVotesAgainOnTheOldReleaseAfterABuildThatDiesOrHangs(t *testing.T) {
 // Such a host knows only the manifest, which has it begin on the bad build.
 func TestRestoredHostGetsPastTheBadBuildThatAManifestGoesBackFrom(t *testing.T) {
 	t.Parallel()
-	old := build{"5", harness.Build(t, "cmd/qmesh"), 5}
+	old := build{"5", harness.Build(t, "cmd/qmesh"), 6}
 	f := newFleet(t, old, square, electorate{"main", fourHosts, time.Second, hosttest.LongDeadline})
 	f.runFlags = []string{"--start-limit", "10s"}
 	f.startAll()

@@ -19,7 +19,7 @@ import (
 // startSquare starts four hosts on this build, which it also returns.
 func startSquare(t *testing.T) (*fleet, build) {
 	t.Parallel()
-	own := build{"5", harness.Build(t, "cmd/qmesh"), 5}
+	own := build{"5", harness.Build(t, "cmd/qmesh"), 6}
 	f := newFleet(t, own, square, electorate{"main", fourHosts, time.Second, hosttest.LongDeadline})
 	f.startAll()
 	return f, own

@@ -26,7 +26,7 @@ So counting any of them by today's rule fails the test.
 
 ## A fleet of version 5
 
-Stored folders cannot show a switch, so `TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` builds the released commit.
+Stored folders cannot show a switch, so a test, now `TestFleetOfVersion7SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing`, builds the released commit.
 Seven hosts and four gateways of that build prune their history, quarantine a voter, and rotate an order. The hosts then switch forth, back and forth, under a round each second and a stream of messages, and each build leaves a message waiting.
 After each switch the same order must go on opening and closing breakers. Last, the gateways are replaced while all their feeders are shed. The test waits only on conditions.
 
