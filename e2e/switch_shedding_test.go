@@ -79,19 +79,15 @@ func (d *district) awaitAllOn() {
 }
 
 // order gives one until it is saved. The command would go on until the breakers stand still.
-func (d *district) order(args ...string) (slot uint64) {
+func (d *district) order(args ...string) {
 	d.t.Helper()
 	hosttest.Eventually(d.t, fmt.Sprint("the order ", args), func() bool {
 		command := d.run(append(args, "--yes", "--as", "dispatcher", "--dir", d.Host(d.names[0]).Dir)...)
 		defer command.Kill()
-		ordered := func() bool {
-			slot = lastNumber(command, "Ordered, in north/")
-			return slot > 0
-		}
+		ordered := func() bool { return strings.Contains(command.Output(), "Ordered, in north/") }
 		hosttest.Eventually(d.t, "an answer", func() bool { return command.Ended() || ordered() })
 		return ordered()
 	})
-	return slot
 }
 
 // closes counts on each breaker's controls being a trip and a close by turns.
@@ -116,14 +112,6 @@ func (d *district) replaceGateways(program string) {
 		s.gateway.Want(0)
 		s.gateway = harness.Start(d.t, nil, program, "run", d.file(s, s.name+".toml"))
 	}
-}
-
-// lastNumber returns the last that a process has printed behind a text, or 0.
-func lastNumber(p *harness.Process, text string) (number uint64) {
-	if parts := strings.Split(p.Output(), text); len(parts) > 1 {
-		_, _ = fmt.Sscanf(parts[len(parts)-1], "%d", &number) // It stays 0.
-	}
-	return number
 }
 
 func (d *district) shedAll() { d.await(false, "ordered 20 MW, off 20 MW", "shed", "north", "20") }
