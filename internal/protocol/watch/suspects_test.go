@@ -268,3 +268,12 @@ func TestGreedyTesterSpendsLittleOfAVotersAllowanceAndFramesNobody(t *testing.T)
 	}
 	w.wantSuspects(0, "")
 }
+
+func TestRelayThatDropsOnlyRepliesIsConfirmed(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN16", "h1 repeated")
+	w := chorded(t)
+	w.drops(1, func(p *block.Packet) bool { return routed(p) && p.Entry.Port() == core.PortGather })
+	w.rounds(100)
+	w.wantSuspects(6, "h1 confirmed")
+}
