@@ -116,7 +116,6 @@ func TestBreakerThatIsOpenByNameStaysSoAtAGatewayThatLosesItsStateAndItsOldAutho
 
 func TestCloseByNameIsNotDoneAfterARestartWhileAnExpiredTripHasNeverShown(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "KN4b", "it is done")
 	onTable(t, tabled, func(b *bench) {
 		b.with(func() { b.stuck = true })
 		b.byName(step.Open)

@@ -8,4 +8,4 @@ Found by a reading of the journal and the code.
 - **Cause.** The doubt ended after 10 s.
 - **Fix.** It ends only when the breaker moves. Until then the command says `NOT KNOWN`, and exits with 1.
 - **Test.** `TestSwitchingByNameIsNotDoneWhileAnOppositeCommandMayYetShow`, `TestSwitchingByNameIsNotDoneWhileACommandOfAnotherProcessMayYetShow`, `TestCloseByNameIsNotDoneWhileASecondTripMayYetShowThoughACrewHasClosed`.
-- **Cost and notes.** These tests had demanded that exit. `close` of a breaker that has stuck closed now fails until it has moved. So it does after a repeated trip, if a crew has closed the breaker, until a close of the mesh has taken. [KN4b](KN4b-restart-forgets-a-trip-that-never-showed.md) is left.
+- **Cost and notes.** These tests had demanded that exit. `close` of a breaker that has stuck closed now fails until it has moved. So it does after a repeated trip, if a crew has closed the breaker, until a close of the mesh has taken. A first fix forgot the doubt at a restart: `TestCloseByNameIsNotDoneAfterARestartWhileAnExpiredTripHasNeverShown`.

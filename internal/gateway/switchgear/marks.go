@@ -39,8 +39,14 @@ func (t *Task) mayYetShow(v View) bool {
 // mayBeUndone reports whether a task is a directive's, and an earlier command the other way may yet show. A load transfer goes on once it is done.
 func (o *Output) mayBeUndone(t *Task, v View) bool {
 	return t.Directive && (o.neverShown(v.Position) || slices.ContainsFunc(o.Tasks[:slices.Index(o.Tasks, t)], func(earlier *Task) bool {
-		return earlier.To != t.To && (earlier.mayYetShow(v) || earlier.othersMayYetShow(t, v) || o.repeatMayShow(earlier, v))
+		return earlier.To != t.To && (earlier.mayYetShow(v) || earlier.othersMayYetShow(t, v) || o.repeatMayShow(earlier, v) || o.unmovedSince(earlier))
 	}))
+}
+
+// unmovedSince is neverShown by the state, for a command of an earlier process.
+func (o *Output) unmovedSince(t *Task) bool {
+	m := o.Mover
+	return t.Stage == Sent && m != nil && m.Level != t.To && m.At.Before(t.Opened)
 }
 
 // repeatMayShow reports whether a device may still queue a second trip for a task. Only a close that has been seen to take rules that out.
