@@ -13,8 +13,8 @@
         name: qmesh
         tasks_from: accused
 
-- name: Publish the signed manifests to the others that are running
-  hosts: all:!qmesh_accused:!qmesh_silent
+- name: Publish the signed manifests to the others that reach most of the mesh
+  hosts: all:!qmesh_accused:!qmesh_silent:!qmesh_apart
   become: true
   gather_facts: false
   tasks:
@@ -23,6 +23,19 @@
         name: qmesh
         tasks_from: distribute
 
+# They cannot tell whether a handover would wait, and would spread a manifest that the others have refused for that.
+- name: Publish them to those that are cut off, or have just started
+  hosts: all:!qmesh_accused:!qmesh_silent:!qmesh_in_touch
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Follow
+      vars:
+        qmesh_before: "{{ groups.qmesh_in_touch | default([]) }}"
+      ansible.builtin.import_role:
+        name: qmesh
+        tasks_from: follow
+
 # Only a running host can judge a new key or a move. A new host that starts with a refused manifest gets no links.
 - name: Give them to those that do not answer, and start them
   hosts: all:!qmesh_accused:!qmesh_answering
@@ -30,21 +43,12 @@
   gather_facts: false
   tasks:
     # A host that is cut off cannot check, and refuses. It may need the new host to get its link back.
-    - name: Go no further than most of the running hosts have
+    - name: Follow
       vars:
-        qmesh_asked: "{{ groups.qmesh_answering | default([]) | difference(groups.qmesh_accused | default([])) | map('extract', hostvars) | list }}"
-      ansible.builtin.set_fact:
-        qmesh_up_to: "{{ (qmesh_asked | map(attribute='qmesh_taken', default=0) | map('int') | sort)[(qmesh_asked | length - 1) // 2] }}"
-      when: qmesh_asked | length > 0
-    - name: Require that they took any
-      ansible.builtin.assert:
-        that: qmesh_up_to | default(1) | int > 0
-        fail_msg: "{{ inventory_hostname }} gets no manifest that most running hosts have not taken"
-        quiet: true
-    - name: Distribute
+        qmesh_before: "{{ groups.qmesh_answering | default([]) }}"
       ansible.builtin.import_role:
         name: qmesh
-        tasks_from: distribute
+        tasks_from: follow
 
 # A quarantined host would accept and spread a manifest that rotates its key, which the others refuse.
 - name: Give them to the quarantined hosts, if no other has refused

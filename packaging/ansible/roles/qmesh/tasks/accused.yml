@@ -22,3 +22,12 @@
   ansible.builtin.group_by:
     key: "qmesh_{{ 'answering' if qmesh_answers else 'silent' }}"
   changed_when: false
+
+- name: Sort them by whether they reach most hosts
+  vars:
+    qmesh_view: "{{ qmesh_status.stdout | from_json if qmesh_answers else {} }}"
+    qmesh_lost: "{{ qmesh_view.troubled | default([]) | selectattr('state', 'in', ['STATE_DOWN', 'STATE_CUT_OFF']) | list }}"
+    qmesh_reaches: "{{ qmesh_view.informed | default(false) and 2 * (qmesh_lost | length) < qmesh_view.hosts }}"
+  ansible.builtin.group_by:
+    key: "qmesh_{{ 'in_touch' if qmesh_reaches | bool else 'apart' }}"
+  changed_when: false

@@ -12,7 +12,7 @@
     fail_msg: "{{ qmesh_office_path }}/manifests is empty: draft, sign and install a manifest there first"
     quiet: true
 
-- name: Leave a host stopped that has missed a forced handover or its revocation, unless it gets all manifests
+- name: Leave a host stopped that is on another branch, or has missed a forced handover or its revocation, unless it gets all manifests
   ansible.builtin.assert:
     that: qmesh_running or qmesh_missed.rc | default(1) == 1 or qmesh_manifests == qmesh_signed
     fail_msg: "{{ inventory_hostname }} stays stopped until the running hosts have taken all manifests: {{ qmesh_missed.stdout | default('') }}"

@@ -19,10 +19,20 @@
         directory_mode: "0755"
       loop: "{{ qmesh_signed }}"
       changed_when: false
-    # What it holds under a number may be of another branch. The status gives the answer, since Ansible can lose the output in a stall.
-    - name: Find a forced handover, or its own retirement or revocation
+    # The status gives the answer, since Ansible can lose the output in a stall.
+    - name: Find another branch, a forced handover, or its own retirement or revocation
       ansible.builtin.shell:
         cmd: |
+          hash_of() { {{ qmesh_run | map('quote') | join(' ') }} manifest show "$1" | sed -n '1s/.*hash //p'; }
+          for file in {{ qmesh_dir | quote }}/incoming/*.manifest; do
+            own={{ qmesh_dir | quote }}/manifests/"${file##*/}"
+            if [ -e "$own" ]; then held=$own signed=$file; fi
+          done
+          if ! cmp -s "$held" "$signed" && [ "$(hash_of "$held")" != "$(hash_of "$signed")" ]; then
+            echo "it is on another branch"
+            rm -r {{ qmesh_dir | quote }}/incoming || exit 2
+            exit 0
+          fi
           for file in {{ qmesh_dir | quote }}/incoming/*.manifest; do
             if [ -n "$last" ] && ! cmp -s "$file" {{ qmesh_dir | quote }}/manifests/"${file##*/}"; then
               {{ qmesh_run | map('quote') | join(' ') }} manifest diff "$last" "$file"
@@ -37,7 +47,7 @@
       changed_when: false
 
 # One that stays silent is given the new manifests as a new host is.
-# The operator has stopped the old voters of a forced handover, which would vote on without it.
+# The operator has stopped the old voters of a forced handover, which would vote on without it, and the hosts of a branch that is left.
 - name: Start a stopped host on the manifests that it holds
   when: qmesh_missed is not skipped and qmesh_missed.rc == 1
   block:
