@@ -43,3 +43,15 @@ Version 2's index was unsigned, since a signature is only one host's word. But t
 Deleting every index would leave what looks like an old archive. Motions of version 3 show that it is not, so that is reported too.
 Cutting the folder back to last week leaves a genuine archive. The report gives the first and last dates for that. Only a second copy proves it.
 At first the next run also signed files that no index listed, [unchecked](bugs/KW18-archive-signs-unlisted-files.md).
+
+## Leads that nobody has repeated
+
+A model-run test of the operator's tools, which found [LO1](bugs/LO1-prune-deleted-what-a-restored-archive-lacked.md), also left these. None has a script.
+
+| Seen once | By reading |
+| --- | --- |
+| After `--left`, a kept voter read as `empty` a slot that the left branch's forced term had saved | A host with no vote takes a forced manifest that the voters refuse for a later tally, so `deploy.yml` passes that check |
+| Two voters of a retired authority were readmitted in turn. `publish` took its revival, and no round was saved. `Timely` passes over a retired authority | With `qmesh_binary` the old release exists only as the launcher, which `enrol.yml` overwrites |
+| After a forced handover whose dead voters are not revoked, `archive` stops at their last slots. The runbook does not say to revoke them | `verify` may take an authority that was once retired as reaching to its index's date, after its revival |
+| A first `archive` without an archiver exits with 1. The second lacks the same early rounds, and exits with 0. Its list does name them | `wake.yml` starts a host that already holds its own revocation. It should halt at once |
+| `qmesh audit` of a host that had left a branch exited with 2 | |
