@@ -29,7 +29,7 @@ type sight struct {
 }
 
 // Blind returns why orders may be passing by unseen, or nil: the host does not answer, or cannot learn what the voters save. Raise an alarm from it.
-// On a voting host in a quiet authority that can take 45 s to show. It rests on the host's word. Run must be running.
+// On a voting or far host in a quiet authority that can take 45 s to show. It rests on the host's word. Run must be running.
 func (a *Actuator) Blind() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -67,7 +67,7 @@ func (a *Actuator) unseenFor() time.Duration {
 	switch {
 	case a.sight.last.IsZero():
 		return time.Since(a.sight.began)
-	case a.votes():
+	case a.goesByStream():
 		return time.Since(a.sight.last) - rereadAfter
 	}
 	return time.Since(a.sight.last)

@@ -45,11 +45,18 @@ func (a *Actuator) isJustNow(t time.Time) bool {
 func (a *Actuator) farBy() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.network == nil || a.votes() || a.readingLag() < justNow {
+	if !a.isFar() {
 		return 0
 	}
 	return a.readingLag()
 }
+
+// isFar needs a.mu.
+func (a *Actuator) isFar() bool { return a.readingLag() >= justNow && !a.votes() }
+
+// goesByStream reports whether the slots are read only as a safeguard. A far host reads them for its stream, and
+// the same questions from here would keep a close waiting for its turn on the line. It needs a.mu.
+func (a *Actuator) goesByStream() bool { return a.votes() || a.isFar() }
 
 // readSince takes the rounds since a time that are in the backlog, or are the host's newest.
 func (a *Actuator) readSince(ctx context.Context, since time.Time) error {
@@ -240,10 +247,10 @@ func (a *Actuator) keepSurveying(ctx context.Context) {
 // owesGlance reports whether the newest slots must be listed beside a reading of all that is held up. It needs a.mu.
 func (a *Actuator) owesGlance() bool {
 	rested := func(rest time.Duration) bool { return a.lastSurvey == nil || time.Since(a.lastSurvey.began) > rest }
-	if a.votes() { // It reports rounds by itself, so this is only for Blind.
-		return a.unseenFor() > longestRest && rested(2*longestRest)
+	if a.goesByStream() { // Then this is only for Blind.
+		return a.unseenFor() > longestRest+a.readingLag() && rested(2*longestRest+a.readingLag())
 	}
-	return time.Since(a.readAt) > justNow+2*a.readingLag() && rested(a.readingLag())
+	return time.Since(a.readAt) > justNow+a.readingLag()
 }
 
 // rest spreads out the actuators of one large order. Each listing asks every voter, so if all asked again at once, none would ever be quick enough.

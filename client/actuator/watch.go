@@ -51,7 +51,7 @@ func (a *Actuator) watch(ctx context.Context) error {
 		// A reading that waits for absent voters leaves turns for the questions that orders wait for.
 		wait = min(max(time.Since(began), retryAfter), longestRest)
 		a.mu.Lock()
-		if wait = max(wait, a.readingLag()); whole && a.votes() && a.sight.unread == 0 { // On a thin line it leaves room for the stream too.
+		if wait = max(wait, 2*a.readingLag()); whole && a.goesByStream() && a.sight.unread == 0 {
 			wait = rereadAfter
 		}
 		a.readAt = time.Now()

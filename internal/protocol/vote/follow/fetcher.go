@@ -167,7 +167,7 @@ func (f *fetcher) enqueue(id manifest.AuthorityID) {
 		return
 	}
 	a.busy, f.queue = true, append(f.queue, id)
-	a.glance = f.env.After(fetchPause/2+f.way(id).Queue, func() { f.glanceAt(id) })
+	a.glance = f.env.After(fetchPause/2+3*f.way(id).Lag(), func() { f.glanceAt(id) })
 	if len(f.queue) == 1 {
 		f.read()
 	}
