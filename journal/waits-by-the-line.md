@@ -17,6 +17,18 @@ Surveys take turns, at two thirds of the busiest line to the median voter. A pag
 
 The times are from before a frame's own bytes counted towards a wait.
 
+**A close** needs a listing and the voters' signed word, both fresh. With only that rule, real gateways behind such lines tripped and never closed.
+
+| Change | One line of 1.1 s | Two of 32 kbit/s | One of 19 kbit/s |
+| --- | --- | --- | --- |
+| the host's waits alone | stays open | stays open | stays open |
+| a far actuator does not ask for its host's newest round | closes | stays open, and closed in a traced run | stays open |
+| it leaves new slots to its stream | closes | stays open | stays open |
+| the host keeps what it has just read, and the gateway waits by the lines | closes | closes | closes |
+
+Each cell is one run, and in the last row the trips took 8, 5 and 10 s. An actuator learns its host's name from that host, so a compromised one can claim to be the manifest's farthest.
+It gains nothing once it has told the truth in that run, under that manifest. `TestSlowWordOfTheVotersCountsOnlyOnAHostThatHasAlwaysBeenFar` shows both.
+
 | Option | Why not |
 | --- | --- |
 | Brief pages for all readers | A fast line would take eight times the round trips, and voters take brief pages for a crowd that compares |

@@ -118,19 +118,3 @@ func (a *Actuator) hasRead() bool {
 	return a.sight.whole || blind || a.hostSilent(catchUpWait)
 }
 
-// lines is what the manifest's declared lines add to a question from a host to the voters.
-type lines struct {
-	host        string
-	manifest    uint64
-	trip, queue time.Duration
-}
-
-// readingLag returns what they add to a listing: two round trips, and the turns of the other questions that the host may be asking. It needs a.mu.
-// A host that lies about its name gains no more than the signed manifest allows its farthest.
-func (a *Actuator) readingLag() time.Duration {
-	if l := &a.lines; a.network != nil && (l.host != a.hostName || l.manifest != a.network.Manifest()) {
-		l.host, l.manifest = a.hostName, a.network.Manifest()
-		l.trip, l.queue = a.network.Lag(a.hostName, a.config.Authority)
-	}
-	return 2*a.lines.trip + 3*a.lines.queue
-}

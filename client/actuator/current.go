@@ -41,23 +41,6 @@ func (a *Actuator) isJustNow(t time.Time) bool {
 	return a.clock.Latest().Sub(t).Abs() < justNow && a.farBy() == 0
 }
 
-// farBy returns what slow lines add to a listing on a host that does not vote, or 0 if that is little.
-func (a *Actuator) farBy() time.Duration {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if !a.isFar() {
-		return 0
-	}
-	return a.readingLag()
-}
-
-// isFar needs a.mu.
-func (a *Actuator) isFar() bool { return a.readingLag() >= justNow && !a.votes() }
-
-// goesByStream reports whether the slots are read only as a safeguard. A far host reads them for its stream, and
-// the same questions from here would keep a close waiting for its turn on the line. It needs a.mu.
-func (a *Actuator) goesByStream() bool { return a.votes() || a.isFar() }
-
 // readSince takes the rounds since a time that are in the backlog, or are the host's newest.
 func (a *Actuator) readSince(ctx context.Context, since time.Time) error {
 	select {

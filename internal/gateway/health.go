@@ -127,13 +127,24 @@ func (g *Gateway) reached(ctx context.Context, err error) bool {
 	return err == nil
 }
 
-// lookout is a source that can tell when orders may pass it by, and when one only seemed to have expired.
+// lookout is a source that can tell when orders may pass it by, when one only seemed to have expired, and how far away the voters are.
 type lookout interface {
 	Blind() error
 	BorneOut(opened, expires time.Time) bool
+	Lag() time.Duration
 }
 
 var _ lookout = (*actuator.Actuator)(nil)
+
+// lag returns what slow lines add to a question to the farthest authority.
+func (g *Gateway) lag() (longest time.Duration) {
+	for _, s := range g.obeyedSources() {
+		if l, tells := s.(lookout); tells {
+			longest = max(longest, l.Lag())
+		}
+	}
+	return min(longest, hungAfter/8)
+}
 
 // borneOut reports whether the voters' clocks show an order to be in force.
 func (g *Gateway) borneOut(o *order) bool {

@@ -33,6 +33,7 @@ type looking struct {
 	borneOut bool
 }
 
+func (looking) Lag() time.Duration             { return 0 }
 func (l looking) Blind() error                 { return l.blind }
 func (l looking) BorneOut(_, _ time.Time) bool { return l.borneOut }
 

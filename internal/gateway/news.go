@@ -26,6 +26,9 @@ func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.D
 // askSigned is askForNewer, and if signed is set also demands the voters' own word, as a close must.
 // The breakers of one order ask together, and share one question.
 func (g *Gateway) askSigned(ctx context.Context, since time.Time, limit time.Duration, signed bool) error {
+	if limit >= closeWait { // A trip waits no longer on a far host.
+		limit += g.lag()
+	}
 	brief, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for {

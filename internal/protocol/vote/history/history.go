@@ -153,6 +153,7 @@ func (h *History) manifestChanged() {
 	for id := range h.env.Manifest().Authorities {
 		l := h.Log(manifest.AuthorityID(id))
 		clear(l.marks.receipts)
+		clear(l.lately) // An override may have voided some.
 		l.sample()
 		l.debt.comparison.judgeSoon()
 		l.certifySoon()
@@ -200,6 +201,7 @@ type Log struct {
 	// wereAwaited holds the last rounds that have ended here after their deadlines.
 	wereAwaited []awaitedUntil
 	expiries    expiries
+	lately      map[uint64]readOutcome
 	knownWays   ways
 	// emptyAsOf is when the voters were last asked whether any of empty has failed since.
 	emptyAsOf time.Duration

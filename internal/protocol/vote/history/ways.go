@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -104,4 +105,25 @@ func (l *Log) pace(hosts int) time.Duration {
 	turn := l.surveys.Wait(l.env.Now(), readGap, surveyBurst)
 	l.surveys.Spend(l.env.Now(), max(time.Duration(hosts)*readGap, l.Way().Queue))
 	return turn
+}
+
+// readOutcome is one that a reader has fetched. A far host keeps it until a time, since its readers' next questions cover the same slots.
+type readOutcome struct {
+	Result
+	until time.Duration
+}
+
+func (l *Log) keepRead(result Result) {
+	const keptLags, mostKept = 60, 64
+	now, lag := l.env.Now(), l.Way().Lag()
+	maps.DeleteFunc(l.lately, func(_ uint64, old readOutcome) bool { return now >= old.until })
+	if lag < pageTime || result.Record == nil {
+		return
+	}
+	if l.lately == nil {
+		l.lately = map[uint64]readOutcome{}
+	}
+	if l.lately[result.Slot] = (readOutcome{result, now + keptLags*lag}); len(l.lately) > mostKept {
+		delete(l.lately, slices.Min(slices.Collect(maps.Keys(l.lately))))
+	}
 }

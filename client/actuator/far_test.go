@@ -1,0 +1,41 @@
+package actuator_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// Each answer takes 2.5 s. The line to e is declared to need most of that.
+func TestSlowWordOfTheVotersCountsOnlyOnAHostThatHasAlwaysBeenFar(t *testing.T) {
+	h := loadHistory(t)
+	draft := h.first.Latest().Next(h.first.Latest().Issued, "")
+	draft.Settings.Version = max(draft.Settings.Version, manifest.LinesVersion)
+	draft.Declare(manifest.Between(3, 4), manifest.Line{Delay: 1100 * time.Millisecond, HasDelay: true})
+	draft.SetTerms(h.first.Latest())
+	draft.Sign(keys.Standard.NewSigner(h.operator.Signing))
+	chain := tooltest.Must(h.first.Extend(draft.Encode()))
+	for _, first := range []string{"e", "a"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newTicking(t, h)
+			s.host, s.manifests, s.listed, s.takes = first, chain.Files(), []*client.Result{h.older}, 2500*time.Millisecond
+			s.relay = func(c *qmeshv1.Challenge) (*qmeshv1.Testimonies, error) {
+				time.Sleep(s.takes)
+				return testify(chain, h.voters, c, h.older), nil
+			}
+			r := s.start()
+			time.Sleep(20 * time.Second)
+			s.with(func() { s.host = "e" })
+			time.Sleep(2 * time.Second)
+			if err := r.Confirm(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != (first == "e") {
+				t.Errorf("on a host that first called itself %s, the answer is %v", first, err)
+			}
+		})
+	}
+}
