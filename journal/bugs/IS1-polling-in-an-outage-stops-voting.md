@@ -10,3 +10,5 @@ Found by a model-run test at the limits. It outlasted the outage.
 - **Cost.** A start lists the keys of the open slots once. A notice that a host learns while a follower is away is left out if it is a deadline older than that follower's newest. The outcome still comes.
 - **Wrong guess.** The index alone would do. A poll then still read 650 rows, for the expiries.
 - **Still in proportion.** Asking for a mark reads each stranded slot below it, and the mark then forgets them in one event. That takes a forced handover after a long outage. It was not timed.
+- **At 2,000 overdue slots,** simulated with a restart and two followers, all were closed and delivered in 278 s. An outage of 8,000 cost processor time in proportion.
+  Its closers then took every fifth slot first, which filled a follower's cursor. That follower got [the documented gap](../../spec/api.md#gaps), which named the slots.
