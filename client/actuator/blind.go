@@ -117,4 +117,3 @@ func (a *Actuator) hasRead() bool {
 	}
 	return a.sight.whole || blind || a.hostSilent(catchUpWait)
 }
-
