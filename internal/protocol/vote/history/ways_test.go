@@ -88,10 +88,11 @@ func TestOneListingGivesEveryTallyOnAnyLine(t *testing.T) {
 func TestReadersThatNeverPauseAllGetTheirAnswersOnAThinLine(t *testing.T) {
 	tooltest.Slow(t)
 	w := newOutpost(t, lines{kbit: 32, delay: 150 * time.Millisecond}, nil)
-	slot, reads := w.save(), map[history.State]int{}
+	slot, reads := w.saveMany(150), map[history.State]int{}
 	w.Hosts[outpost].Do(func(n *node.Node) {
 		var read func()
 		read = func() {
+			slot++ // The host keeps what it has just read.
 			tooltest.Must(0, n.Rounds.Read(0, slot, func(r history.Result) {
 				reads[r.State]++
 				read()
