@@ -1018,7 +1018,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [GT6](GT6-gateways-stay-unsure-after-an-upgrade.md) | Gateways stayed unsure of the directives after an upgrade | fixed |
 | [GT7](GT7-oversized-docket-crashes-a-junction.md) | An oversized docket crashed a junction, or shut a true bundle out | fixed |
 | [GT8](GT8-docket-in-parts-is-packed-for-ever.md) | A docket in parts could be packed for ever | fixed |
-| [GT9](GT9-way-back-forgets-a-forger-of-dockets.md) | After a way back, version 6 does not quarantine a forger of dockets | limit |
+| [GT9](GT9-way-back-forgets-a-forger-of-dockets.md) | After a way back, version 6 does not quarantine a forger of dockets | fixed |
 | [JA1](JA1-a-few-flows-starve-on-the-path-that-is-left.md) | A few flows starve on the path that is left | fixed |
 | [JA2](JA2-answers-to-searches-shut-the-fence.md) | Answers to a liar's searches shut their host's floods out of other regions | fixed |
 | [JL1](JL1-commitment-across-the-deadline.md) | A commitment whose sync spanned the deadline was never sent | fixed |
@@ -1039,7 +1039,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [SU3](SU3-only-relay-drops-replies-unnamed.md) | The only relay of a voter could drop its replies, pass the tests and never be named | fixed |
 | [SU4](SU4-replayer-frames-its-neighbours.md) | A host that repeated its own packets had its honest neighbours confirmed for junk | fixed |
 | [GA8](GA8-reserve-stays-open-after-a-close-by-hand.md) | After a close by hand, the next sag did not close a reserve | fixed |
-| [SU5](SU5-overloaded-mesh-lists-honest-suspects.md) | An overloaded mesh lists honest suspects | partly fixed |
+| [SU5](SU5-overloaded-mesh-lists-honest-suspects.md) | An overloaded mesh lists honest suspects | fixed |
 | [RG1](RG1-floods-spread-between-regions.md) | With 3,000 slow hosts, one region's floods set off the next one's | open |
 | [FW1](FW1-starved-hosts-give-followers-a-gap.md) | On starved hosts, followers are told of a gap where slots were closed late | fixed |
 | [GA10](GA10-standby-says-that-a-transfer-may-go-on.md) | `open` and `close` exited with 0 on a standby's word, while an opposite command was on its way | fixed |
@@ -1068,7 +1068,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [HC1](HC1-hidden-claims-spoil-a-retry.md) | Hidden claims can spoil each retry of one proposer | open |
 | [GA19](GA19-order-sheds-one-feeder-too-many.md) | An order shed one feeder more than it needed | fixed |
 | [MU2](MU2-repeat-waits-behind-many-gaps.md) | A repeated message waits behind the gaps of many sessions | open |
-| [FZ9](FZ9-two-finds-of-fresh-schedules.md) | A wrong receipt, and a failure that a follower never got | open |
+| [FZ9](FZ9-two-finds-of-fresh-schedules.md) | A wrong receipt, and a failure that a follower never got | fixed |
 
 ## Found in version 7, and in its fixes
 
@@ -1084,6 +1084,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IC7](IC7-outgoing-opener-loses-its-floods.md) | An outgoing opener lost most rounds while a handover waited | fixed |
 | [ID1](ID1-failed-close-frees-a-feeder.md) | A close by name that never left let a restore undo an order | fixed |
 | [ID2](ID2-hold-is-lost-with-a-change-of-authority.md) | A reserve that was open by name closed after a change of authority | fixed |
+| [ID2b](ID2b-moved-hold-is-lost-with-the-state.md) | A hold that has moved with its feeder is lost with its gateway's state | open |
 | [ID3](ID3-returning-host-trips-a-closed-feeder.md) | A returning host tripped a feeder that a person had closed | fixed |
 | [ID4](ID4-order-opens-more-after-scada.md) | An order opened one more feeder after SCADA had taken over | fixed |
 | [ID5](ID5-spared-feeder-that-cannot-close.md) | Sparing a feeder that could not close shed one too many | fixed |
@@ -1107,8 +1108,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IF6](IF6-close-onto-a-fault-is-called-no-move.md) | A close onto a fault was reported as no move | fixed |
 | [IF7](IF7-orders-is-silent-while-its-host-is-down.md) | `qmesh orders` was silent while its host was down | fixed |
 | [IF8](IF8-status-word-of-all-ones-was-never-read.md) | A status word of all ones was never read | fixed |
+| [IF9](IF9-dashboard-paints-trouble-green.md) | The dashboard painted lost neighbours and dead hosts green | fixed |
 | [IF10](IF10-thousands-point-makes-a-rate-of-64-bits.md) | `64.000` under bit/s was read as 64 | fixed |
 | [IF11](IF11-round-trip-is-read-as-one-way.md) | A round trip was read as a delay one way | fixed |
+| [IF12](IF12-dashboard-names-no-lone-suspect.md) | The dashboard did not name a lone suspect | fixed |
 | [IF13](IF13-sound-restore-logs-an-error.md) | A sound restore logged that it was held back | fixed |
 | [IF14](IF14-callers-deadline-is-called-a-restart.md) | A caller's own deadline was called a restart | fixed |
 | [IG1](IG1-level-put-back-by-hand-is-not-shed-again.md) | A level that was put back by hand was not shed when its sag returned | fixed |
@@ -1146,14 +1149,20 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IO2](IO2-suspects-says-that-a-needed-relay-cuts-nobody-off.md) | `qmesh suspects` said that a needed relay would cut nobody off | fixed |
 | [IO3](IO3-staged-command-sheds-what-it-excepts.md) | A newer `qmesh` shed the feeder that it was told to spare | fixed |
 | [IO4](IO4-propose-exits-0-with-no-answer.md) | `propose` exited with 0 beside a stuck breaker | fixed |
+| [IO5](IO5-messages-stay-on-an-avoided-host.md) | A running stream of messages stayed on an avoided host | fixed |
 | [IO6](IO6-rotation-piles-up-feeders.md) | A rotation opened one more feeder each turn, and closed none | fixed |
+| [IO7](IO7-way-back-sheds-a-spared-feeder.md) | After a way back, an order shed a feeder that was spared | fixed |
 | [IO8](IO8-refused-reports-call-leaves-no-event.md) | A refused `Reports` left no event | fixed |
 | [IO9](IO9-recaps-fill-the-slots.md) | Recaps filled half of the slots beside gateways of version 6 | fixed |
 | [IO10](IO10-staging-passed-a-breaker-that-is-not-shed.md) | Staging passed a breaker that would no longer be shed | fixed |
 | [IO11](IO11-order-runs-down-beside-old-gateways.md) | An order ran down to nothing beside gateways of version 6 | fixed |
 | [IR1](IR1-restart-reorders-waiting-proposals.md) | A restart saved waiting proposals in another order | fixed |
+| [IR3](IR3-messages-keep-crossing-an-avoided-host.md) | Messages kept crossing an avoided host | fixed |
+| [IR4](IR4-dead-voter-reads-well-beside-a-restarting-host.md) | A dead voter read as well beside a host that kept restarting | fixed |
+| [IR5](IR5-spare-counts-a-voter-that-keeps-crashing.md) | The spare counted a voter that kept crashing | fixed |
 | [IS1](IS1-polling-in-an-outage-stops-voting.md) | Agents that polled through an outage stopped all voting at their host | fixed |
 | [IS2](IS2-large-messages-take-a-host-past-its-memory.md) | Large messages took an ordinary host to 450 MiB | fixed |
+| [IS3](IS3-full-link-gets-an-honest-relay-confirmed.md) | A full link got an honest relay confirmed | fixed |
 | [IS4](IS4-host-behind-a-thin-line-cannot-be-audited.md) | A host behind a thin line could not be audited | fixed |
 | [IS5](IS5-status-counts-a-part-of-the-overdue.md) | `status` counted a part of the overdue rounds | fixed |
 | [IV1](IV1-shortfall-beside-a-spared-feeder.md) | A spared feeder that was off read as a shortfall | fixed |
@@ -1162,26 +1171,62 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IV4](IV4-silent-opened-feeder-reads-like-one-that-is-on.md) | A silent feeder that was open by name read like one that was on | fixed |
 | [IV5](IV5-outage-ends-though-the-feeder-is-held-open.md) | An outage ended at the restore, though its feeder was held open by name | fixed |
 | [IV6](IV6-stuck-breaker-reads-on-after-open.md) | A breaker that stuck under `qmesh open` read as on | fixed |
+| [IV7](IV7-backticks-vanish-from-names.md) | Backticks vanished from names on the console | fixed |
 | [IV8](IV8-silent-feeder-reads-closing.md) | A silent feeder read "closing" in a stand-down | fixed |
+| [IV10](IV10-long-names-of-suspects-are-cut.md) | Long names among the suspects were cut | fixed |
 | [KN1](KN1-late-tally-voids-a-true-shed.md) | A late tally under a slow clock voided a true shed | fixed |
 | [KN2](KN2-resume-from-fast-clocks-ends-a-later-stand-down.md) | A resume from fast clocks ended a later stand-down at a reader with no state | fixed |
+| [KN2b](KN2b-marks-from-fast-clocks-come-back.md) | A sparing from fast clocks comes back for a reader with no state | open |
 | [KN3](KN3-restore-from-fast-clocks-stops-a-true-shed.md) | A restore from fast clocks stopped every true shed | fixed |
 | [KN4](KN4-close-is-done-before-a-slow-trip-shows.md) | `close` exited with 0 though an earlier trip had never shown | fixed |
 | [KN5](KN5-host-hides-an-old-stand-down.md) | A compromised host could hide an old stand-down from its gateway | fixed |
+| [KN7](KN7-spare-counts-a-voter-that-died-while-cut-off.md) | The spare counted a voter that had died while it was cut off | fixed |
+| [KN8](KN8-incident-clears-a-host-on-an-old-roll-call.md) | `incident` cleared a host on an old roll call | fixed |
+| [KN10](KN10-damaged-host-gives-its-gateway-no-order.md) | A host that waited for a dead neighbour gave its gateway no order | fixed |
 | [KN11](KN11-slewed-clock-hides-steps.md) | A clock that was slewed hid steps from a desk, and a resume from a gateway | fixed |
 | [KN13](KN13-fence-stops-large-motions-on-a-detour.md) | One dead relay stopped large motions in a large mesh | fixed |
 | [KN13b](KN13b-fence-slows-closers-and-floods.md) | The fence slows large motions that no tree carries | open |
+| [KN16](KN16-relay-that-drops-only-replies-is-never-confirmed.md) | A relay that drops only replies is never confirmed | open |
 | [KN17](KN17-one-dead-proposer-ends-the-repeats.md) | One dead proposer ended the repeats of a shed | fixed |
 | [KN20](KN20-voters-never-told-of-saved-rounds.md) | A busy voter was not told of the last rounds of a run | fixed |
 | [KN23](KN23-freshly-dated-id-is-refused.md) | An id that was dated as its host started was refused at every try | fixed |
+| [KN25](KN25-demo-makes-up-late.md) | The dispatch demo sometimes made up for its stuck breaker after 13 s | fixed |
 | [KN27](KN27-forced-handover-with-a-rotated-cheat-saves-nothing.md) | A forced handover that seated a rotated cheat was published, and saved no round | fixed |
+| [KN28](KN28-way-back-with-counters-restores-nothing.md) | After a way back with counters in the table, nothing was restored | fixed |
+| [LC1](LC1-decisions-omitted-the-rounds-before-a-standbys.md) | `decisions` omitted the rounds before a cut-off standby's | fixed |
+| [LC2](LC2-archive-passed-a-pruned-tally-as-empty.md) | `archive` passed a pruned tally's slot as empty | fixed |
+| [LC3](LC3-archive-called-a-left-branchs-slots-empty.md) | `archive` called a left branch's slots empty | fixed |
+| [LC4](LC4-new-disk-calls-a-message-queued-too-soon.md) | `GetReceipts` called a message queued on a new disk that had heard no neighbour | fixed |
+| [LC5](LC5-revoked-voters-give-orders-in-a-forced-wait.md) | Revoked voters gave valid orders until a forced handover was due | fixed |
+| [LC6](LC6-follower-on-a-full-disk-misses-a-tally.md) | A follower on a full disk never got a tally that its host had missed | fixed |
+| [LC7](LC7-void-tally-makes-hosts-shun-each-other.md) | One void tally made honest hosts shun each other | fixed |
+| [LC8](LC8-rebooted-voters-wait-for-a-forced-handover.md) | Rebooted voters gave no vote until a forced handover was due | fixed |
+| [LC9](LC9-new-archiver-disk-stops-pruning.md) | An archiver's new disk stopped all pruning for the age of the manifest | fixed |
+| [LG1](LG1-standby-strands-a-feeder-of-a-rotation.md) | A standby of the same agent made a rotation strand feeders | fixed |
 | [LG2](LG2-level-is-restored-in-another-questions-sag.md) | A level was put back in a sag of another question | fixed |
 | [LG3](LG3-lowering-behind-a-hung-disk-stops-a-shed.md) | A lowering that waited for a hung disk stopped a level's sheds | fixed |
 | [LG4](LG4-hung-disk-kept-a-gateway-from-its-broker.md) | A hung disk kept a gateway from its broker | fixed |
 | [LG5](LG5-shed-lowers-a-level-above-its-top.md) | A shed lowered a level from 120 to 30 | fixed |
 | [LG6](LG6-far-agent-that-reads-orders-never-gets-a-slot.md) | A far agent that read orders never got a slot | fixed |
+| [LG7](LG7-outstation-shows-an-unseen-feeder-as-closed.md) | The outstation showed an open feeder as closed | fixed |
 | [LG8](LG8-dead-outstation-held-up-its-neighbour.md) | A dead DNP3 outstation held up its neighbour's trip | open |
+| [LN1](LN1-desk-loses-a-feeder-that-leaves-the-table.md) | A desk lost count of a shed feeder that had left the table, or was rewired | fixed |
+| [LN1](LN1-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
+| [LN2](LN2-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
+| [LN2](LN2-rotation-sheds-a-reserve.md) | A rotation tripped a reserve that a sag had just closed | fixed |
+| [LN3](LN3-reopened-feeder-leaves-the-screen-calm.md) | A shed feeder that protection had reopened left the screen calm | fixed |
+| [LN4](LN4-clock-cuts-a-stage-short.md) | A wrong clock cut the pause between two stages short | fixed |
+| [LN5](LN5-orders-fail-after-clocks-go-back.md) | New orders were passed over or held after all clocks went back | fixed |
+| [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
+| [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
 | [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |
+| [LO4](LO4-decisions-omitted-an-authority-of-the-given-manifest.md) | `decisions` omitted an authority of the given manifest | fixed |
+| [LO5](LO5-deploy-published-a-refused-manifest-at-a-cut-off-host.md) | `deploy.yml` published a refused manifest at a cut-off host | fixed |
+| [LO6](LO6-deploy-restarted-the-branch-that-was-being-left.md) | `deploy.yml` restarted the branch that was being left | fixed |
+| [LO7](LO7-readmitted-voters-called-saved-slots-empty.md) | Readmitted voters called saved slots empty | fixed |
+| [LO8](LO8-leaving-a-branch-gave-rights-back.md) | Leaving a branch gave back a right and a credential | fixed |
+| [LO9](LO9-lost-file-was-written-again-without-its-tallies.md) | A lost file was written again without its tallies | fixed |
+| [LO10](LO10-lists-began-at-a-returning-standbys-round.md) | Lists and new archives began at a returning standby's round | fixed |
 | [OP1](OP1-order-is-forgotten-beyond-its-copies.md) | The order of proposals is forgotten where no copy of it is left | open |
 | [RV1](RV1-close-vote-is-never-won.md) | A close vote beside a silent agent could never be won | fixed |
 | [RV5](RV5-closers-start-among-open-rounds.md) | Busy hosts with punctual timers start closers among open rounds | open |

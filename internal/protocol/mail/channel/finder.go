@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
 
 const (
@@ -253,6 +254,9 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 		return
 	}
 	out.mend(now)
+	if !c.avoided(path) {
+		c.forget(func(w *way) bool { return c.avoided(w.path) })
+	}
 	c.wayFor(path, now).measure(roundTrip, c.patience(), false, now)
 	c.Wake()
 }
@@ -263,12 +267,18 @@ func (c *Channel) worthTaking(path core.Path, roundTrip, now time.Duration) bool
 	if best == nil {
 		return true
 	}
+	if c.avoided(path) != c.avoided(best.path) {
+		return c.avoided(best.path)
+	}
 	price := roundTrip + ticks(path)
 	if longer := len(path) - len(best.path); longer > 0 && c.isBehind(best, now) {
 		price -= time.Duration(longer) * (2*core.TickGap + best.base/time.Duration(len(best.path)-1))
 	}
 	return price < best.price(now)-best.queueing(now)/2
 }
+
+// avoided reports whether a path is only for when no other works.
+func (c *Channel) avoided(path core.Path) bool { return route.CrossesAvoided(c.set.env.Manifest(), path) }
 
 // isBehind reports whether records have been waiting for a round trip, because of a queue.
 func (c *Channel) isBehind(best *way, now time.Duration) bool {

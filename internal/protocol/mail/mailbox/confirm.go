@@ -87,7 +87,9 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 		through := min(r.last(), to.Sequence)
 		switch {
 		case r.isGap():
-			pass(through)
+			if r.handed || r.handedBefore || !r.mayRepeat { // Otherwise the agent has had these from an earlier life, and its cursor says how.
+				pass(through)
+			}
 		case r.missing:
 			s.lane.offer()
 		default:

@@ -22,9 +22,9 @@ type outcome struct {
 }
 
 // Receipts calls done with the state of all of a stream's messages, once that is on disk.
-// Numbers that this host never took, has lost or has forgotten, are left out.
+// Numbers that this host never took, has lost or has forgotten, are left out. So are those that it cannot yet call queued.
 func (m *Mailbox) Receipts(stream Stream, done func([]Receipt, error)) {
-	m.answerOnDisk(stream, done, func(s *outStream) []Receipt { return s.describe(1, s.accepted) })
+	m.answerOnDisk(stream, done, func(s *outStream) []Receipt { return slices.DeleteFunc(s.describe(1, s.accepted), m.queuedTooSoon) })
 }
 
 // BatchReceipts is Receipts for the numbers of a batch that Send has not refused. It leaves out only those that this host
@@ -44,15 +44,18 @@ func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), descr
 
 // answerSend fails a send that would be called queued too soon, so that its agent repeats it.
 func (m *Mailbox) answerSend(receipts []Receipt, err error, until time.Duration, done func([]Receipt, error)) {
-	unsure := func(r Receipt) bool { return r.State == Queued && !m.vouchesForQueued(r.Stream) }
 	switch {
-	case err != nil || !slices.ContainsFunc(receipts, unsure):
+	case err != nil || !slices.ContainsFunc(receipts, m.queuedTooSoon):
 		done(receipts, err)
 	case m.env.Now() >= until:
 		done(nil, errAdrift)
 	default:
 		m.env.After(retryPause, func() { m.answerSend(receipts, nil, until, done) })
 	}
+}
+
+func (m *Mailbox) queuedTooSoon(r Receipt) bool {
+	return r.State == Queued && !m.vouchesForQueued(r.Stream)
 }
 
 // vouchesForQueued reports whether a message on this host's disk would still be delivered after a restart.

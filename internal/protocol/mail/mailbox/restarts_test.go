@@ -238,6 +238,12 @@ func TestNewDiskCallsNoMessageQueuedUntilANeighbourHasNamedItsEarlierLives(t *te
 		if mesh.Run(5 * time.Second); len(told) > 0 || failure == nil {
 			t.Fatalf("before a neighbour was heard, the port was told %+v, and a call %v", told, failure)
 		}
+		a.Do(func(n *node.Node) {
+			n.Mailbox.Receipts(toHere(2), func(asked []mailbox.Receipt, _ error) { told = asked })
+		})
+		if mesh.Run(time.Second); len(told) > 0 {
+			t.Fatalf("before a neighbour was heard, it answered %+v", told)
+		}
 		a.Node.Env.Ports[core.PortLives] = hear
 		if !mesh.RunUntil(2*time.Second, func() bool { return len(told) > 0 }) {
 			t.Fatal("no receipt has come")

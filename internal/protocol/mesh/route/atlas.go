@@ -62,7 +62,12 @@ func (a *Atlas) walkable(path core.Path) bool {
 
 // intact reports whether a path's links exist and none of its relays is quarantined.
 func (a *Atlas) intact(path core.Path) bool {
-	return a.walkable(path) && !slices.ContainsFunc(relaysOf(path), func(relay core.HostID) bool { return a.Convicted(int(relay)) })
+	return a.walkable(path) && !CrossesAvoided(a.Manifest, path) && !slices.ContainsFunc(relaysOf(path), func(relay core.HostID) bool { return a.Convicted(int(relay)) })
+}
+
+// CrossesAvoided reports whether a path has a relay that the operators want routes to go round.
+func CrossesAvoided(m *manifest.Manifest, path core.Path) bool {
+	return len(m.Avoided) > 0 && slices.ContainsFunc(relaysOf(path), func(relay core.HostID) bool { return slices.Contains(m.Avoided, relay) })
 }
 
 // Cost is a graph.Cost that goes by the manifest's prices and shuns quarantined hosts. It
