@@ -58,7 +58,7 @@ func (p *planner) overshotKW() int64 {
 // noteRetrips marks the feeders that have opened again within seconds of a step's close, or while its order was still bringing load back.
 // The mark is stored, since a gateway that restarts no longer knows when a breaker moved.
 func (p *planner) noteRetrips() {
-	for _, f := range where(p.feeders, func(f *feeder) bool { return !f.reopened.IsZero() && !f.turn.Retripped }) {
+	for _, f := range where(p.feeders, func(f *feeder) bool { return f.reopened.After(f.turn.Acknowledged) && !f.turn.Retripped }) {
 		later := func(other *feeder) bool {
 			return p.inherited(other) && f.reopened.Sub(other.turn.Released) < confirmWithin
 		}

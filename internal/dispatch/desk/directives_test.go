@@ -313,7 +313,7 @@ func (s *shift) resume(i int) {
 	if s.desks[i] == nil || s.direct(i, resume) == nil {
 		return
 	}
-	if s.downBy[i], s.seconded[i], s.halted = false, s.now, true; s.now.Sub(s.seconded[1-i]) < step.Lapse {
+	if s.downBy[i], s.seconded[i] = false, s.now; s.now.Sub(s.seconded[1-i]) < step.Lapse {
 		s.downBy = [2]bool{}
 	}
 }
@@ -415,6 +415,11 @@ func TestFeederThatOnlyItsGatewayStillSparesCanBeIncluded(t *testing.T) {
 func TestBreakerThatIsOpenByNameAndInAStepOutlastsTheRestore(t *testing.T) {
 	tooltest.Slow(t)
 	playDirectives(t, 905933317)
+}
+
+func TestShiftWithASecondResumeForAGatewayThatIsCutOff(t *testing.T) {
+	tooltest.Slow(t)
+	playDirectives(t, 8800133)
 }
 
 func TestDeskWhoseClockIsWrongSeesASlowTripThatWasTakenBack(t *testing.T) {

@@ -212,7 +212,7 @@ func (f *feeder) judge(s sight, o *report.Order, drill bool) {
 		if o.Wants == report.Closed && o.Before == report.Open && o.Undone {
 			f.restored, f.reopened = o.Took, s.Moved
 		}
-		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, step.IDPrefix); byQuestion && mayBeShed && !s.Order.CameBack && (s.Order.Wants == report.Open || s.Alarm != "") {
+		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, step.IDPrefix); byQuestion && mayBeShed && !s.Order.CameBack && (s.Order.Wants == report.Open || s.Alarm != "" && !strings.HasPrefix(s.Order.ID, step.DirectiveIDPrefix)) {
 			f.shedAside, f.why = true, s.Why
 		} else if t.Failed == openedUnseen && s.OpenedBy("") {
 			f.why = openedUnseen

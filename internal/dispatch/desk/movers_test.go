@@ -272,3 +272,33 @@ func TestBlankDeskCountsAFeederWhoseGatewayHadSeenItsTripShow(t *testing.T) {
 	w.start(0, desk.Memory{})
 	w.run(3*time.Minute, w.within(10, 10))
 }
+
+func TestTieWhoseCloseByNameIsBarredIsNotCalledShed(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	b := w.breakers[0]
+	b.Position, b.LockedOut, b.Alarm = report.Open, true, "held_back"
+	w.wantByName(closeIt, 0, false, "lockout")
+	w.wantView(0, 0, 0)
+}
+
+func TestFeederThatIsMeantToStayOpenAfterItsCloseCanBeAcknowledged(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.order(0, 10, 0)
+	w.order(0, 0, 0)
+	w.run(2 * time.Second)
+	w.byHand(0, report.Open)
+	w.run(time.Minute)
+	w.wantView(0, 0, 0, "open again soon after its close")
+	tooltest.Must(0, w.desks[0].Acknowledge([]string{"f0"}, w.now))
+	w.wantView(0, 0, 0)
+}
+
+func TestCloseIsSeenThoughItsGatewayHasDroppedTheStepOfTheTrip(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.order(0, 10, 0)
+	w.run(2 * time.Second)
+	w.gateways[0].step = 0
+	if w.byHand(0, report.Closed); w.view(0).GetOffMw() != 0 {
+		t.Errorf("it shows %v", w.view(0))
+	}
+}

@@ -355,7 +355,7 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 // stillOpen ends the outage of a feeder that reads open, if it is no longer the trip of that outage which keeps it so.
 func (d *Desk) stillOpen(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
-	t.lastOpen = s.at
+	t.lastOpen, t.closerSawOpen = s.at, t.closerSawOpen || s.closer
 	closedSince := o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done && !t.Off.After(t.Released) && !t.Off.After(cmp.Or(o.Took, t.Off))
 	switch tripped := o.Slot == t.Slot && o.Wants == report.Open; {
 	case !t.wanted() && (closedSince || s.OtherShed && s.knows(t.Changed, t) && d.Board.OpenedBy(at).Slot == 0):
@@ -412,7 +412,8 @@ func (d *Desk) closedAt(t *Turn, s sight) time.Time {
 func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
 	t.Retripped = false
-	if !t.Held || t.isOff() && !s.knows(t.Slot, t) && t.OffBy == 0 { // The second is a report from before the trip.
+	fromBeforeTheTrip := !s.knows(t.Slot, t) && t.OffBy == 0 && (!s.closer || !t.closerSawOpen)
+	if !t.Held || t.isOff() && fromBeforeTheTrip {
 		return
 	}
 	if t.isOff() && s.step > d.ledger.Newest().Slot && now.Sub(d.started).Abs() < confirmWithin { // It may have had more turns since.

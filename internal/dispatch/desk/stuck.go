@@ -53,7 +53,7 @@ func (d *Desk) Acknowledge(feeders []string, now time.Time) error {
 	}
 	for _, at := range found {
 		t := d.turn(at)
-		if t.Stuck = ""; d.Table.Lists(at) {
+		if t.Stuck, t.Retripped, t.Acknowledged = "", false, now; d.Table.Lists(at) {
 			continue
 		}
 		d.Acknowledged[at] = true

@@ -41,6 +41,8 @@ type Turn struct {
 	Failed string `json:"failed,omitempty"`
 	// Stuck is why its gateway could not open it, in this turn or an earlier one, until a trip has worked or a dispatcher has acknowledged that.
 	Stuck string `json:"stuck,omitempty"`
+	// Acknowledged is when a dispatcher last said that it needs nobody.
+	Acknowledged time.Time `json:"acknowledged,omitzero"`
 	// Retripped is set if it has opened again after its close, as protection would make it, and has not been seen closed since.
 	Retripped bool `json:"retripped,omitempty"`
 
@@ -57,6 +59,8 @@ type Turn struct {
 	waited, waitAlarmed bool
 	// lastOpen is when it was last reported open.
 	lastOpen time.Time
+	// closerSawOpen is set once its closer has said so. That one's reports come in sequence, whatever the clocks do.
+	closerSawOpen bool
 	// guessed is set if the step that opened it is not known, so that Slot is an earlier turn's.
 	guessed bool
 	// stuckBy is the slot of the last directive that has failed to open it.
