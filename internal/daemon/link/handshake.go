@@ -34,10 +34,10 @@ const (
 // protocol names what hosts speak to each other. Hosts that differ in it refuse each other's links, and blame nobody.
 // Raise it whenever a host sends something that the last release takes for malformed.
 // It is a variable so that a test can link a build which speaks another.
-var protocol = "qmesh/8"
+var protocol = "qmesh/9"
 
 // dialledProtocols also names the last release's, only so that a dialler can say that its neighbour speaks it.
-var dialledProtocols = []string{protocol, frozenGreeting, "qmesh/7"}
+var dialledProtocols = []string{protocol, frozenGreeting, "qmesh/8"}
 
 var (
 	errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")

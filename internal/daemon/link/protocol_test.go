@@ -10,7 +10,7 @@ import (
 )
 
 func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
-	fakeclock.Test(t, func(t *testing.T) { wantRefusal(t, "qmesh/7") })
+	fakeclock.Test(t, func(t *testing.T) { wantRefusal(t, "qmesh/8") })
 }
 
 func wantRefusal(t *testing.T, earlier string) {

@@ -4,7 +4,7 @@ package release
 import "runtime/debug"
 
 // version is that of the changelog's first section. packaging/release sets it to the package's.
-var version = "7"
+var version = "8"
 
 // This release can keep to any stored format from the oldest to the newest. packaging/release publishes both. Whatever a release
 // stores that the oldest lacks, it may store only once the manifest's Switch.Format has reached the format that has it.
