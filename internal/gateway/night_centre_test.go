@@ -166,7 +166,7 @@ func (d *nightDesk) lead() {
 			}
 		})
 		if next != nil {
-			if err := d.propose(next, planned); err != nil {
+			if err := d.propose(next, planned); err != nil && !errors.Is(err, errReplanned) {
 				d.at(func(time.Time) { d.trouble, notBefore = err, time.Now().Add(5*second) })
 			}
 		}
@@ -201,17 +201,18 @@ func (d *nightDesk) order(request *qmeshv1.OrderRequest) (err error) {
 			return err
 		}
 	}
-	var first *step.Step
-	var planned uint64
-	d.at(func(now time.Time) {
-		if planned = d.Standing.Slot; err == nil {
+	for again := err == nil; again; again = errors.Is(err, errReplanned) {
+		var first *step.Step
+		var planned uint64
+		d.at(func(now time.Time) {
 			first, _, err = d.Plan(d.centre.agent, request, now)
+			planned = d.Standing.Slot
+		})
+		if err == nil {
+			err = d.propose(first, planned)
 		}
-	})
-	if err != nil {
-		return err
 	}
-	return d.propose(first, planned)
+	return err
 }
 
 // direct is `qmesh open`, `close`, `stand-down` and `resume`. Those exit with 0 if the answer says done.

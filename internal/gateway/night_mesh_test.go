@@ -27,6 +27,7 @@ const (
 var (
 	nightDispatchers = []string{"dispatcher", "relief"}
 	errNoQuorum      = errors.New("no quorum")
+	errReplanned     = errors.New("another step has been saved since this one was planned")
 )
 
 // nightMesh stands for all hosts.
@@ -208,9 +209,12 @@ func (n *night) decide(ctx context.Context, from *nightHost, proposer string, p 
 	}
 	var voters []*Gateway
 	n.with(func() {
-		if o = n.tallyOf(p.GetId()); !n.hasQuorum(from) || stands != nil && !stands() {
-			o, err = nil, errNoQuorum
-		} else if o == nil {
+		switch o = n.tallyOf(p.GetId()); {
+		case !n.hasQuorum(from):
+			err = errNoQuorum
+		case stands != nil && !stands():
+			err = errReplanned
+		case o == nil:
 			o = n.open(proposer, p)
 		}
 		for _, y := range n.yardsThat((*nightYard).serves) {

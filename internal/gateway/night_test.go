@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	flags "flag"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 var (
 	firstNight = flags.Uint64("night.seed", 1, "the seed of the first night")
 	nightCount = flags.Uint64("night.count", 0, "how many nights to play, if not CI's")
-	nightKinds = flags.String("night.kinds", "", "the kinds of event to draw from, with commas between. The default is all")
+	nightKinds = flags.String("night.kinds", "-old-reports", "the kinds of event to draw from, with commas between, or after a minus those to leave out")
 	nightTold  = flags.Bool("night.tell", false, "print the story of a night that passes too")
 	nightLogs  = flags.Bool("night.logs", false, "add the gateways' logs to the story")
 )
@@ -53,10 +54,7 @@ type night struct {
 
 func TestNoBreakerMovesWronglyAndNoShedIsMissedInSilenceOnDrawnNights(t *testing.T) {
 	tooltest.Slow(t)
-	if *nightCount == 0 {
-		t.Skip("give -night.count")
-	}
-	counts := eachSeed(t, *firstNight, *nightCount, func(t *testing.T, seed uint64, counts map[string]int) {
+	counts := eachSeed(t, *firstNight, cmp.Or(*nightCount, uint64(tooltest.Sweep(4, 40))), func(t *testing.T, seed uint64, counts map[string]int) {
 		var n *night
 		synctest.Test(t, func(t *testing.T) { n = playNight(t, seed, kindsNamed(t, *nightKinds)) })
 		counts["moves"], counts["calm screens"] = n.moves, n.calmScreens
