@@ -183,6 +183,17 @@ func (n *night) putAllRight() {
 	time.Sleep(5 * second)
 }
 
+// acknowledge tells the desks what only people know. A tie that SCADA opens after a restore looks like one that protection has.
+func (n *night) acknowledge() {
+	for row, f := range n.newest().Feeders {
+		for _, c := range n.centres {
+			if f.Retired || row == n.breakers[nightTie].row {
+				_ = c.desks["main"].Acknowledge([]string{f.Name}, n.now()) // A desk refuses one that it has forgotten.
+			}
+		}
+	}
+}
+
 func (n *night) orderAtDawn() {
 	const mw, rotation = 2 * nightFeederMW, 30
 	var include []string
@@ -202,6 +213,7 @@ func (n *night) orderAtDawn() {
 	time.Sleep(15 * second)
 	n.happens(func() { n.move(tie, true, handCrew) }, "SCADA opens the tie")
 	time.Sleep(3 * second)
+	n.happens(n.acknowledge, "the dispatchers acknowledge the tie, and the feeders that have left the table")
 	err := n.give(n.centres[1], &qmeshv1.OrderRequest{Mw: new(mw), RotateS: rotation, StageS: nightStageSeconds, Include: include})
 	met := func() bool { return n.order.closes >= 2 && n.offByOrder() == mw }
 	for began := time.Now(); err == nil && !n.holds(met) && time.Since(began) < 3*rotation*second; {
