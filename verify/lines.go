@@ -37,3 +37,12 @@ func (n *Network) Lag(host, authority string) (trip, queue time.Duration) {
 	median, _ := m.Ways(paths)
 	return median.Trip, median.Queue
 }
+
+// HostOf returns the name of an agent's host in the newest manifest, or "".
+func (n *Network) HostOf(agent string) string {
+	m := n.chain.Latest()
+	if id, known := m.AgentByName(agent); known {
+		return m.Hosts[m.Agents[id].Host].Name
+	}
+	return ""
+}

@@ -65,6 +65,10 @@ type Config struct {
 	// longest validity, and again after each start. It is no ground for acting, but for an alarm unless it is superseded.
 	Missed func(Order)
 
+	// Agent, if set, names the agent that reads. Take it from your own settings, and never from the host.
+	// Behind slow lines Confirm needs it, since a host that called itself far away could hide an order for longer.
+	Agent string
+
 	// Subject says what an order is about, or returns false if it is not for this program. An order
 	// supersedes only those with the same subject. By default the subject is the motion's body. It must be safe for concurrent use.
 	Subject func(*verify.Outcome) (subject string, ours bool)

@@ -72,7 +72,12 @@ func (a *Actuator) awaitWord(ctx context.Context, s *survey, since time.Time) er
 
 // wordLasts counts from a challenge. The answers may take as long as a survey's, and the outcomes that they call for as long again.
 // Whatever is saved meanwhile, a host can hide.
-func (a *Actuator) wordLasts() time.Duration { return 2 * a.slowestAnswer() }
+func (a *Actuator) wordLasts() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.readingLag()
+	return 2 * a.slowestAnswerBy(a.lines.vouched)
+}
 
 // hearVoters challenges the slots of a survey, newest first.
 func (a *Actuator) hearVoters(ctx context.Context, s *survey) {

@@ -99,7 +99,11 @@ func (a *Actuator) crossing(s *survey, from uint64) error {
 func (a *Actuator) slowestAnswer() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return max(justNow, a.schedule.Deadline()/2, justNow/2+a.readingLag())
+	return a.slowestAnswerBy(a.readingLag())
+}
+
+func (a *Actuator) slowestAnswerBy(lag time.Duration) time.Duration {
+	return max(justNow, a.schedule.Deadline()/2, justNow/2+lag)
 }
 
 func (a *Actuator) noWord() error {

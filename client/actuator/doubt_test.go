@@ -25,6 +25,7 @@ import (
 
 // ticking is a script whose clocks run, from a second before the oldest order.
 type ticking struct {
+	agent string
 	*script
 	missed chan actuator.Order
 	// ownOff and hostOff are the errors of the actuator's clock and its host's.
@@ -43,6 +44,7 @@ func newTicking(t *testing.T, h *history) *ticking {
 
 func (s *ticking) start() *running {
 	config := s.config()
+	config.Agent = s.agent
 	config.Now = func() time.Time { return s.trueTime().Add(time.Duration(s.ownOff.Load())) }
 	config.Missed = func(o actuator.Order) { s.missed <- o }
 	r := run(s.t, config)

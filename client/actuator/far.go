@@ -6,7 +6,8 @@ import "time"
 type lines struct {
 	host     string
 	manifest uint64
-	lag      time.Duration
+	// vouched is the part of lag that does not rest on the host's word.
+	lag, vouched time.Duration
 }
 
 // Lag returns how much longer Current and Confirm may take on this host, by the declared lines between it and the voters.
@@ -17,18 +18,22 @@ func (a *Actuator) Lag() time.Duration {
 }
 
 // readingLag is two round trips, and the turns of the other questions that the host may be asking. It needs a.mu.
-// A host that lies about its name gains no more than the signed manifest allows its farthest, and nothing once it has told the truth.
+// It goes by the name that the host gives, so no close rests on it.
 func (a *Actuator) readingLag() time.Duration {
-	const trips, turns = 2, 5
 	if l := &a.lines; a.network != nil && a.hostName != "" && (l.host != a.hostName || l.manifest != a.network.Manifest()) {
-		trip, queue := a.network.Lag(a.hostName, a.config.Authority)
-		lag := trips*trip + turns*queue
+		lag := a.lagAt(a.hostName)
 		if l.manifest == a.network.Manifest() {
 			lag = min(lag, l.lag)
 		}
-		*l = lines{a.hostName, a.network.Manifest(), lag}
+		*l = lines{a.hostName, a.network.Manifest(), lag, min(lag, a.lagAt(a.network.HostOf(a.config.Agent)))}
 	}
 	return a.lines.lag
+}
+
+func (a *Actuator) lagAt(host string) time.Duration {
+	const trips, turns = 2, 5
+	trip, queue := a.network.Lag(host, a.config.Authority)
+	return trips*trip + turns*queue
 }
 
 // farBy returns what slow lines add to a listing on a host that does not vote, or 0 if that is little.

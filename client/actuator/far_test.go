@@ -13,7 +13,7 @@ import (
 )
 
 // Each answer takes 2.5 s. The line to e is declared to need most of that.
-func TestSlowWordOfTheVotersCountsOnlyOnAHostThatHasAlwaysBeenFar(t *testing.T) {
+func TestSlowWordOfTheVotersCountsOnlyForAnAgentThatTheManifestPutsFarAway(t *testing.T) {
 	h := loadHistory(t)
 	draft := h.first.Latest().Next(h.first.Latest().Issued, "")
 	draft.Settings.Version = max(draft.Settings.Version, manifest.LinesVersion)
@@ -21,7 +21,8 @@ func TestSlowWordOfTheVotersCountsOnlyOnAHostThatHasAlwaysBeenFar(t *testing.T) 
 	draft.SetTerms(h.first.Latest())
 	draft.Sign(keys.Standard.NewSigner(h.operator.Signing))
 	chain := tooltest.Must(h.first.Extend(draft.Encode()))
-	for _, first := range []string{"e", "a"} {
+	for _, c := range [][2]string{{"e", "e"}, {"a", "e"}, {"e", "a"}, {"e", ""}} {
+		first, agent := c[0], c[1]
 		synctest.Test(t, func(t *testing.T) {
 			s := newTicking(t, h)
 			s.host, s.manifests, s.listed, s.takes = first, chain.Files(), []*client.Result{h.older}, 2500*time.Millisecond
@@ -29,12 +30,13 @@ func TestSlowWordOfTheVotersCountsOnlyOnAHostThatHasAlwaysBeenFar(t *testing.T) 
 				time.Sleep(s.takes)
 				return testify(chain, h.voters, c, h.older), nil
 			}
+			s.agent = agent
 			r := s.start()
 			time.Sleep(20 * time.Second)
 			s.with(func() { s.host = "e" })
 			time.Sleep(2 * time.Second)
-			if err := r.Confirm(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != (first == "e") {
-				t.Errorf("on a host that first called itself %s, the answer is %v", first, err)
+			if err := r.Confirm(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != (first == "e" && agent == "e") {
+				t.Errorf("for agent %q, on a host that first called itself %s, the answer is %v", agent, first, err)
 			}
 		})
 	}

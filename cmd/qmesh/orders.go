@@ -75,6 +75,7 @@ Exit status: 0 standard input has ended or it was told to stop, 2 an error.`,
 			return err
 		}
 		defer conn.Close()
+		config.Agent = as
 		lines := logqueue.New(command.ErrOrStderr())
 		defer lines.End()
 		heedSignals(command)

@@ -282,7 +282,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			file = "orders-" + url.QueryEscape(authority) + ".state"
 		}
 		config := actuator.Config{
-			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
+			Host: g.agent, Agent: g.mesh.Closer, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Unconfirmed: g.takeUnconfirmed, Stray: g.noteStray, Missed: func(actuator.Order) {},
 			Earlier: g.recall, LostSeen: g.lacksPast() || g.feeders[authority].Lacks,
 			CaughtUpWithin: 2 * time.Second, // A shed is proposed only after that.

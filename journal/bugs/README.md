@@ -1180,6 +1180,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [KN3](KN3-restore-from-fast-clocks-stops-a-true-shed.md) | A restore from fast clocks stopped every true shed | fixed |
 | [KN4](KN4-close-is-done-before-a-slow-trip-shows.md) | `close` exited with 0 though an earlier trip had never shown | fixed |
 | [KN5](KN5-host-hides-an-old-stand-down.md) | A compromised host could hide an old stand-down from its gateway | fixed |
+| [KN6](KN6-crews-opening-counts-as-shed-after-a-crash.md) | A crew's opening counted as shed after a gateway's crash | fixed |
 | [KN7](KN7-spare-counts-a-voter-that-died-while-cut-off.md) | The spare counted a voter that had died while it was cut off | fixed |
 | [KN8](KN8-incident-clears-a-host-on-an-old-roll-call.md) | `incident` cleared a host on an old roll call | fixed |
 | [KN10](KN10-damaged-host-gives-its-gateway-no-order.md) | A host that waited for a dead neighbour gave its gateway no order | fixed |
@@ -1211,12 +1212,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LG7](LG7-outstation-shows-an-unseen-feeder-as-closed.md) | The outstation showed an open feeder as closed | fixed |
 | [LG8](LG8-dead-outstation-held-up-its-neighbour.md) | A dead DNP3 outstation held up its neighbour's trip | open |
 | [LN1](LN1-desk-loses-a-feeder-that-leaves-the-table.md) | A desk lost count of a shed feeder that had left the table, or was rewired | fixed |
-| [LN1](LN1-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
-| [LN2](LN2-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
 | [LN2](LN2-rotation-sheds-a-reserve.md) | A rotation tripped a reserve that a sag had just closed | fixed |
 | [LN3](LN3-reopened-feeder-leaves-the-screen-calm.md) | A shed feeder that protection had reopened left the screen calm | fixed |
 | [LN4](LN4-clock-cuts-a-stage-short.md) | A wrong clock cut the pause between two stages short | fixed |
 | [LN5](LN5-orders-fail-after-clocks-go-back.md) | New orders were passed over or held after all clocks went back | fixed |
+| [LN6](LN6-screen-keeps-a-state-that-has-ended.md) | The screen kept three states that were false or had ended | fixed |
+| [LN11](LN11-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
+| [LN12](LN12-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
 | [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |

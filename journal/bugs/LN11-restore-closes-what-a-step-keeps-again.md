@@ -1,4 +1,4 @@
-# LN1: a restore closed a feeder that the standing order kept
+# LN11: a restore closed a feeder that the standing order kept
 
 State: fixed
 
