@@ -13,6 +13,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | What may a tally say when votes are missing? | [verdicts](verdicts.md) | |
 | How does an amount's record stay small? | [amounts](amounts.md) | |
 | When does an opener stop waiting for ballots? | [close-votes](close-votes.md) | |
+| What keeps one agent's proposals in order? | [order-of-proposals](order-of-proposals.md) | |
 | Why do uneven voters need only three trips? | [three-trips](three-trips.md) | |
 | What becomes of a round that is just late? | [overtime](overtime.md) | |
 | Why sums of BLS signatures, and when are they checked? | [certificates](certificates.md), [round-pairings](round-pairings.md) | |
@@ -37,7 +38,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | How does a round keep to its region? | [scopes](scopes.md), [storms](storms.md), [regions-played-again](regions-played-again.md) | |
 | How do paths and shares go by a link's rate? | [declared-lines](declared-lines.md) | |
 | What did second readers find in version 7? | [closing-and-intake](second-reading-closing-and-intake.md), [dockets](second-reading-dockets.md), [gateway](second-reading-gateway.md), [rounds](second-reading-rounds.md), [scopes](second-reading-scopes.md), [suspects-and-lines](second-reading-suspects-and-lines.md), [directives-tested](directives-tested.md), [faults-of-version-6](faults-of-version-6.md) | |
-| What do 800 slow hosts on many machines show? | [full-size-runs](full-size-runs.md) | |
+| What do 800 slow hosts on many machines show? | [full-size-runs](full-size-runs.md), [timing-the-fixes](timing-the-fixes.md) | |
 | How does a reply get past a relay that drops it? | [two-ways](two-ways.md) | [reply-routes](reply-routes.md), [scouts](scouts.md), [tree-and-flood](tree-and-flood.md), [held-floods](held-floods.md), [routes-before-floods](routes-before-floods.md) |
 | How is a flood of replies made cheap? | [junction-flood](junction-flood.md), [flood-bytes](flood-bytes.md) | [signature-batches](signature-batches.md) |
 | Why may a reply wait at a relay? | [reply-hold](reply-hold.md) | |
@@ -116,13 +117,17 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | How is each order acted on once? | [actuator](actuator.md), [gateway-outputs](gateway-outputs.md), [late-and-repeated](late-and-repeated.md) | [gateway](gateway.md) |
 | What does a spreadsheet make of the list of decisions? | [spreadsheets](spreadsheets.md) | |
 | How can any host tell of the whole mesh? | [watching](watching.md), [partial-views](partial-views.md) | |
+| When does a voter count as spare? | [settling-hosts](settling-hosts.md) | |
+| How long does a far reader wait? | [waits-by-the-line](waits-by-the-line.md) | |
 | How are suspects found, and shown? | [suspects](suspects.md) | |
 | When is a host ready? | [readiness](readiness.md) | |
 | What may `plan` claim? | [planning](planning.md), [sizing](sizing.md), [sizing-background](sizing-background.md), [pricing-links](pricing-links.md) | |
 | How does a dispatcher's order run, and what bounds a stolen one? | [dispatch](dispatch.md) | |
 | What may a restore close? | [switching](switching.md), [closes](closes.md) | |
+| Whose move may the mesh undo, and what does a wrong clock stop? | [five-rules](five-rules.md) | |
+| When does a feeder count as off? | [off-until-seen-closed](off-until-seen-closed.md) | |
 | Which keys must guard a close? | [guards](guards.md) | |
-| How do a stand-down and a spared feeder outlast an order? | [directives](directives.md) | |
+| How do a stand-down and a spared feeder outlast an order? | [directives](directives.md), [resumes-name-their-stand-downs](resumes-name-their-stand-downs.md) | |
 | How does a program in another language act? | [orders-for-any-language](orders-for-any-language.md) | |
 | How does a large site shed over a long line? | [large-sites](large-sites.md) | |
 | How does one breaker serve a rotation and the automatic shed? | [gateway-steps](gateway-steps.md) | |
