@@ -12,9 +12,12 @@ import (
 // Testimony is what a quorum of voters has signed in answer to a challenge.
 type Testimony struct {
 	// Possible holds, in rising order, each of the challenged slots in which a tally had been saved when the challenge was made.
-	// It also holds those that had failed or were about to be saved, and those of which too few voters knew.
+	// It also holds those that had failed or were about to be saved, and those of which too few voters knew or which they had pruned.
 	Possible []uint64
-	// Later is set if there is such a slot after the challenged ones.
+	// Unpruned is Possible less the slots that are there only because the voters have pruned them. Those hold no tally in force,
+	// and may have been empty. So these are the slots whose outcomes a caller must verify before it acts.
+	Unpruned []uint64
+	// Later is set if there is a possible slot after the challenged ones.
 	Later bool
 }
 
@@ -48,11 +51,15 @@ func (n *Network) Testimony(asked *qmeshv1.Challenge, answers *qmeshv1.Testimoni
 	case quorum == nil:
 		return Testimony{}, errors.New("no quorum has answered")
 	}
-	offsets, _ := quorum.Possible()
+	offsets := quorum.Possible()
+	unpruned, _ := quorum.Unpruned()
 	t := Testimony{Later: offsets.Has(c.Count)}
 	offsets.Remove(c.Count)
 	for offset := range offsets.All() {
-		t.Possible = append(t.Possible, c.From+uint64(offset))
+		slot := c.From + uint64(offset)
+		if t.Possible = append(t.Possible, slot); unpruned.Has(offset) {
+			t.Unpruned = append(t.Unpruned, slot)
+		}
 	}
 	return t, nil
 }

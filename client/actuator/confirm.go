@@ -105,7 +105,7 @@ func (a *Actuator) hearPage(ctx context.Context, w *word, from, below uint64, ne
 	if newest && t.Later {
 		return errors.New("they may know of a round that is dated ahead of this machine's clock")
 	}
-	for _, slot := range slices.Backward(t.Possible) {
+	for _, slot := range slices.Backward(t.Unpruned) {
 		if err = a.fetch(ctx, slot); err != nil {
 			from = slot + 1
 			break

@@ -27,8 +27,13 @@ import (
 func testify(chain *manifest.Chain, voters []keys.Seed, c *qmeshv1.Challenge, rounds ...*client.Result) *qmeshv1.Testimonies {
 	t := tally.Testimony{Challenge: tally.Challenge{From: c.GetFromSlot(), Count: int(c.GetCount()), Nonce: [16]byte(c.GetNonce())}, Term: 1}
 	for _, r := range rounds {
-		if r.GetSlot() >= t.From && len(r.GetEvidence()) > 0 {
-			t.Possible.Add(min(int(r.GetSlot()-t.From), t.Count))
+		pruned := r.GetState() == client.Archived
+		if r.GetSlot() < t.From || (len(r.GetEvidence()) == 0 && !pruned) {
+			continue
+		}
+		offset := min(int(r.GetSlot()-t.From), t.Count)
+		if t.Possible.Add(offset); pruned {
+			t.Pruned.Add(offset)
 		}
 	}
 	answers := new(qmeshv1.Testimonies)
@@ -57,6 +62,9 @@ func TestOnlyAQuorumsAnswersToItsOwnQuestionConfirmAnOrder(t *testing.T) {
 	)
 	before := func(c question) answers { return testify(h.first, h.voters, c, h.older) }
 	now := func(c question) answers { return testify(h.first, h.voters, c, h.older, h.newer) }
+	pruned := func(c question) answers {
+		return testify(h.first, h.voters, c, h.older, &client.Result{Slot: h.newer.GetSlot(), State: client.Archived})
+	}
 	signed := func(parts ...[][]byte) answers { return &qmeshv1.Testimonies{Signed: slices.Concat(parts...)} }
 	for name, c := range map[string]struct {
 		relay func(question) answers
@@ -66,6 +74,8 @@ func TestOnlyAQuorumsAnswersToItsOwnQuestionConfirmAnOrder(t *testing.T) {
 		"one voter makes one up":   {func(c question) answers { return signed(now(c).Signed[:1], before(c).Signed[1:]) }, ""},
 		"the host hides one":       {now, "does not show its outcome"},
 		"a voter helps to hide it": {func(c question) answers { return signed(before(c).Signed[:2], now(c).Signed[2:3]) }, "does not show its outcome"},
+		"later slots are pruned":   {pruned, ""},
+		"two call it pruned":       {func(c question) answers { return signed(pruned(c).Signed[:2], now(c).Signed[2:]) }, "does not show its outcome"},
 		"too few answers":          {func(c question) answers { return signed(before(c).Signed[:2]) }, "no quorum"},
 		"one answer three times":   {func(c question) answers { return signed(slices.Repeat(before(c).Signed[:1], 3)) }, "no quorum"},
 		"answers to an older nonce": {func(c question) answers {

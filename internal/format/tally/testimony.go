@@ -52,6 +52,8 @@ type Testimony struct {
 	Term uint64
 	// Possible holds the offsets of the slots in which it has an outcome or a lock on a tally, or might not know of one.
 	Possible wire.Bits
+	// Pruned holds those of them that are there only because they are archived. No mark passes a tally that is in force.
+	Pruned wire.Bits
 }
 
 // Put appends the body of the statement.
@@ -59,11 +61,20 @@ func (t Testimony) Put(w *wire.Writer) {
 	t.Challenge.Put(w)
 	w.Uint(t.Term)
 	w.Bytes(t.Possible)
+	if t.Pruned.Count() > 0 {
+		w.Bytes(t.Pruned)
+	}
 }
 
 func readTestimony(r *wire.Reader) Testimony {
 	c := ReadChallenge(r)
-	return Testimony{c, r.Uint(), r.Bits(c.Count + 1)}
+	t := Testimony{Challenge: c, Term: r.Uint(), Possible: r.Bits(c.Count + 1)}
+	if r.Left() > 0 {
+		if t.Pruned = r.Bits(c.Count + 1); t.Pruned.Count() == 0 {
+			r.Fail("an empty list of pruned slots")
+		}
+	}
+	return t
 }
 
 // Hearing gathers the answers to one challenge.
@@ -105,11 +116,11 @@ func (h *Hearing) Take(chain *manifest.Chain, signed []byte) error {
 	}
 	p := h.panels[t.Term]
 	if p == nil {
-		p = &Panel{electorate: a, count: t.Count, possible: make([]wire.Bits, len(a.Members))}
+		p = &Panel{electorate: a, count: t.Count, answers: make([]Testimony, len(a.Members))}
 		h.panels[t.Term] = p
 	}
 	p.heard.Add(member)
-	p.possible[member] = t.Possible
+	p.answers[member] = t
 	return nil
 }
 
@@ -128,19 +139,29 @@ type Panel struct {
 	electorate Agreement
 	count      int
 	heard      wire.Bits
-	possible   []wire.Bits // By member.
+	answers    []Testimony // By member.
 }
 
 // Possible returns the offsets of the slots that no quorum has ruled out. A saved tally's is among them: a quorum has
-// committed it, which shares an honest voter with any other, and that one has its lock or its record.
+// committed it, which shares an honest voter with any other, and that one has its lock, its record or a mark over it.
+func (p *Panel) Possible() wire.Bits {
+	offsets, _ := p.notRuledOut(true)
+	return offsets
+}
+
+// Unpruned is Possible less the slots that a quorum has either ruled out or archived. That of a tally in force is among them.
 // It also reports whether that is final. If not, the voters who have not answered could rule out more.
-func (p *Panel) Possible() (offsets wire.Bits, final bool) {
+func (p *Panel) Unpruned() (offsets wire.Bits, final bool) { return p.notRuledOut(false) }
+
+func (p *Panel) notRuledOut(withPruned bool) (offsets wire.Bits, final bool) {
 	a := p.electorate
 	named := make([]struct{ hosts, agents int }, p.count+1)
-	for member, possible := range p.possible {
-		for offset := range possible.All() {
-			named[offset].hosts++
-			named[offset].agents += len(a.Members[member].Agents)
+	for member, t := range p.answers {
+		for offset := range t.Possible.All() {
+			if withPruned || !t.Pruned.Has(offset) {
+				named[offset].hosts++
+				named[offset].agents += len(a.Members[member].Agents)
+			}
 		}
 	}
 	hosts, agents := p.heard.Count(), a.Agents(p.heard)

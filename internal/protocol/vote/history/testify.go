@@ -36,7 +36,7 @@ func (h *History) Challenge(c tally.Challenge, patience time.Duration, done func
 	patient, due := true, false
 	look := func() {
 		if due = false; !survey.stopped && hearing.Quorum() != nil {
-			if _, final := hearing.Quorum().Possible(); final || !patient {
+			if _, final := hearing.Quorum().Unpruned(); final || !patient {
 				finish()
 			}
 		}
@@ -120,6 +120,15 @@ func (l *Log) testify(c tally.Challenge) tally.Testimony {
 	}
 	if named <= present && (!speaksFor(named) || !speaksFor(present)) {
 		possible(named)
+	}
+	// Whether an archived slot held a round is forgotten with its outcome.
+	for _, run := range l.ArchivedIn(span) {
+		for slot := min(run.From, named); slot < min(run.Below, named+1); slot++ {
+			if offset := int(slot - c.From); !t.Possible.Has(offset) {
+				t.Possible.Add(offset)
+				t.Pruned.Add(offset)
+			}
+		}
 	}
 	return t
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -14,6 +15,14 @@ import (
 
 // challenge returns the slots up to the present that the voters do not rule out, and false if no quorum answers.
 func (w *world) challenge(host int, from uint64) (slots []uint64, answered bool) {
+	quorum := w.hear(host, from)
+	if quorum == nil {
+		return nil, false
+	}
+	return slotsAt(from, quorum.Possible()), true
+}
+
+func (w *world) hear(host int, from uint64) *tally.Panel {
 	c := tally.Challenge{From: from, Count: int(w.slot()-from) + 1}
 	hearing, done := tally.NewHearing(c, 0), false
 	w.Hosts[host].Do(func(n *node.Node) {
@@ -24,14 +33,15 @@ func (w *world) challenge(host int, from uint64) (slots []uint64, answered bool)
 			done = true
 		}))
 	})
-	if w.RunUntil(time.Minute, func() bool { return done }); hearing.Quorum() == nil {
-		return nil, false
-	}
-	offsets, _ := hearing.Quorum().Possible()
+	w.RunUntil(time.Minute, func() bool { return done })
+	return hearing.Quorum()
+}
+
+func slotsAt(from uint64, offsets wire.Bits) (slots []uint64) {
 	for offset := range offsets.All() {
 		slots = append(slots, from+uint64(offset))
 	}
-	return slots, true
+	return slots
 }
 
 func TestVotersNameJustTheSavedSlots(t *testing.T) {
@@ -89,6 +99,32 @@ func TestVotersThatMayHaveForgottenATallyDoNotRuleItOut(t *testing.T) {
 	w.Run(time.Minute)
 	if got, answered := w.challenge(3, slot); answered && !slices.Contains(got, slot) {
 		t.Error("it is ruled out")
+	}
+}
+
+func TestPrunedTallyIsNotRuledOutAndIsToldFromOneInForce(t *testing.T) {
+	tooltest.Slow(t)
+	for name, renewed := range map[string][]int{"on their own disks": nil, "on new disks": {0, 1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, layout(5, 4))
+			pruned := w.save()
+			w.Run(3 * period)
+			kept := w.save()
+			w.prune(pruned+1, 0, 1, 2, 3)
+			w.Run(period)
+			w.wantHolders(pruned)
+			for _, host := range renewed {
+				w.restart(host, sim.NewDisk())
+				w.Run(time.Minute)
+			}
+			quorum := w.hear(4, pruned)
+			if got := slotsAt(pruned, quorum.Possible()); !slices.Equal(got, []uint64{pruned, kept}) {
+				t.Errorf("slots %d and %d were saved, and %v are possible", pruned, kept, got)
+			}
+			if unpruned, _ := quorum.Unpruned(); !slices.Equal(slotsAt(pruned, unpruned), []uint64{kept}) {
+				t.Errorf("slot %d is kept, and %v must be verified", kept, slotsAt(pruned, unpruned))
+			}
+		})
 	}
 }
 
