@@ -14,7 +14,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 // A night joins real gateways and real desks on the fake clock. A list of tallies stands for the mesh, and a model holds the true breakers.
@@ -55,16 +57,13 @@ type night struct {
 func TestNoBreakerMovesWronglyAndNoShedIsMissedInSilenceOnDrawnNights(t *testing.T) {
 	tooltest.Slow(t)
 	counts := eachSeed(t, *firstNight, cmp.Or(*nightCount, uint64(tooltest.Sweep(4, 40))), func(t *testing.T, seed uint64, counts map[string]int) {
-		var n *night
-		synctest.Test(t, func(t *testing.T) { n = playNight(t, seed, kindsNamed(t, *nightKinds)) })
+		n := onNight(t, seed, kindsNamed(t, *nightKinds), func(n *night) {
+			n.playEvents()
+			n.dawn()
+		})
 		counts["moves"], counts["calm screens"] = n.moves, n.calmScreens
 		for what := range n.wrongs {
 			counts[what], counts["nights that failed"] = 1, 1
-		}
-		if len(n.wrongs) > 0 {
-			t.Errorf("night %d: %s\n%s", seed, strings.Join(slices.Sorted(maps.Keys(n.wrongs)), "; "), &n.story)
-		} else if *nightTold {
-			t.Logf("night %d\n%s", seed, &n.story)
 		}
 	})
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
@@ -72,7 +71,31 @@ func TestNoBreakerMovesWronglyAndNoShedIsMissedInSilenceOnDrawnNights(t *testing
 	}
 }
 
-func playNight(t *testing.T, seed uint64, kinds []nightKind) *night {
+func TestRotationBesideGatewaysOfVersion7OpensNothingForAFeederThatCannotClose(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "LN9", "C: a trip with enough off")
+	onNight(t, 1, kindsNamed(t, "old-reports"), func(n *night) {
+		y := n.yards[0]
+		n.sign(func(b *manifest.Body) { b.Feeders[0] = rowOf(n.breakers[0], false) })
+		y.restart(false, second, y.deploy)
+		time.Sleep(10 * second)
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW), RotateS: 30}))
+		time.Sleep(2 * time.Minute)
+	})
+}
+
+// onNight fails with the whole story if that breaks an invariant.
+func onNight(t *testing.T, seed uint64, kinds []nightKind, story func(*night)) (n *night) {
+	synctest.Test(t, func(t *testing.T) { n = playNight(t, seed, kinds, story) })
+	if len(n.wrongs) > 0 {
+		t.Errorf("night %d: %s\n%s", seed, strings.Join(slices.Sorted(maps.Keys(n.wrongs)), "; "), &n.story)
+	} else if *nightTold {
+		t.Logf("night %d\n%s", seed, &n.story)
+	}
+	return n
+}
+
+func playNight(t *testing.T, seed uint64, kinds []nightKind, story func(*night)) *night {
 	ctx, end := context.WithCancel(t.Context())
 	n := &night{t: t, ctx: ctx, draw: rand.New(rand.NewPCG(seed, 0)), began: time.Now(), wrongs: map[string]bool{}}
 	n.drawKinds(kinds)
@@ -82,8 +105,7 @@ func playNight(t *testing.T, seed uint64, kinds []nightKind) *night {
 	n.buildCentres()
 	n.parts.Go(n.keepWatch)
 	time.Sleep(8 * second)
-	n.playEvents()
-	n.dawn()
+	story(n)
 	end()
 	for _, y := range n.yards {
 		y.stop(false)
