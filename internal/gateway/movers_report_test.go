@@ -127,3 +127,17 @@ func TestCloseByNameIsNotDoneAfterARestartWhileAnExpiredTripHasNeverShown(t *tes
 		}
 	})
 }
+
+func TestBreakerHasComeBackOnlyIfItOpensSoonAfterItsClose(t *testing.T) {
+	for after, cameBack := range map[time.Duration]bool{3 * second: true, time.Minute: false} {
+		onBench(t, counted, func(b *bench) {
+			b.set("position", 1)
+			b.closeByHand("feeder")
+			b.want(after, "shut=1", "")
+			b.set("position", 1)
+			if o := b.reported().Order; o.CameBack != cameBack {
+				t.Errorf("%v after its close it opens, and the report says %+v", after, o)
+			}
+		})
+	}
+}

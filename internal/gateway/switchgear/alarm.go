@@ -117,9 +117,10 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
 }
 
-// CameBack reports whether a breaker reads open though it has moved since a task's close left.
+// CameBack reports whether a breaker reads open though it has moved since a task's close left. One that has stayed closed for a while has not come back.
 func (o *Output) CameBack(t *Task, r Reading) bool {
-	return !o.Level && t.Lowered && o.last.task == t && r.Known && r.Level == Open && r.Switched.After(o.last.left)
+	held := t.Stage == Done && r.Switched.Sub(o.last.left) > BlindFor
+	return !o.Level && t.Lowered && o.last.task == t && r.Known && r.Level == Open && r.Switched.After(o.last.left) && !held
 }
 
 // stranded reports whether a task is gateways' shed that alone keeps load off, though its restore is overdue.
