@@ -611,3 +611,55 @@ The rule went, and so two tests of it were replaced. `TestOverloadedHostSlowsIts
 | `.ci/check-field`'s cases of a full disk | On a busy disk their rounds of 100 ms fail, and one archive met a slot that was still being closed. So they repeated it for 60 s, or 180 on a busy machine | **Was too wide.** Any failure was tried again. That hid a slot that never closes, since an archive goes past it after 30 s, and only that run exits 1. Now only a stop at a slot is tried again. The three cases pass on busy cores |
 | `fifty-forgers` | The floor of `rounds.owed_share` went from 0.3 to 0.2 | **It was weaker, and is 0.3 again.** The scenarios' rule is to report a seed that falls below, and run another. As written, seeds 1 to 5 owe 0.33, 0.25, 0.73, 0.47 and 0.72, by `check.OwedShare`. The plays that fell below had 8 and 4 authorities, not 40 |
 | `.ci/check-planted` | After 200 seeds, a short test of the changed package may catch a bug | **Weaker, and it stays.** Such a catch shows no symptom, so a test that fails only because the bug shifted a timing would count. And it says nothing of the simulator's checkers. The sound build must pass that test, and a bug that no test catches still gets 20,000 seeds. Without the help the step takes hours after each change to the protocol. `--record` is the old form: run it before a release |
+
+## Version 8
+
+A model that wrote none of these changes read each test, checker, scenario and step of CI that has changed since 90591010. A verdict comes from reading, unless it says "ran".
+No scenario file changed, and nor did the lab's checker. No expected failure was added to a test that had passed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The schedules' queue: its faults | It also draws a lost disk or a move, urgent proposals, named slots, double tries and lost refusals | Harder in kind, but **thinner in the old faults.** Two draws in five went to the new ones, and after the first of those they do nothing. Ran: with [the old faults in full](patches/queue-faults-on-top.patch), 2 of CI's 909 such seeds fail, so the patch is not in. Seed 148 is [OP2](bugs/OP2-order-of-named-slots-is-lost-with-a-disk.md), and seed 7067 is in the next row |
+| The schedules' queue: its check | It ranks by first try and by named slots, and forbids refusing an agent's last | Stricter. It can raise a false alarm: `rankByNamedSlots` moves back a proposal that has been passed, and whose refusal is yet to come |
+| The outside check's `gets-slot` | It excuses a routine proposal that was `aborted` beside an urgent one which got a slot | A new excuse, which RV22's fix needs. It takes that code and that overlap, on one host |
+| Its `queue-order` | A passed proposal may no longer open at all | Stricter |
+| The relay's tests of fences | Their mesh grew from 256 hosts to 300 | **It had left the edge, and is 256 again.** Ran: they pass. Only the new test of detours needs 300 |
+| `TestRetryNeverFollowsALaterProposalUnlessItsCallerWasTold` | Now `…ThoughItsRefusalIsLost`: both retries are refused, and a new id opens | Stricter. The old one demanded IM2 |
+| `TestUrgentProposalCostsAWaitingOneNothingAndKeepsItsRetry` | Now `TestUrgentProposalKeepsItsRetryAndWhatItPassedIsRefused` | As strict. The old one demanded RV22 |
+| `TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded` | The urgent ones come from a second agent | As strict. Its demands are the same, and the row above has the one agent |
+| `TestVoteHeldForASilentAgentIsWaitedForOnlyIfItCanBeInTime` | Now `TestVotesHeldForASilentAgentAreWaitedForOnLongPaths`: at 220 ms it wants a winner, and allows it to be late | That is d3151040's demand again, and the old one demanded RV1. At 100 ms it must still be in time |
+| `TestBallotsBehindALateAbstentionAreWaitedForWhileTheLaterStepsFit` | It has 10 voters again, beside 11 | Stricter |
+| `TestVoterThatWasGoneLastTimeGetsNoTimeThatSlowStepsNeed`, `TestCloseVoteThatFloodsCarryCountsTheirWaveAndEndsInTime` | They wait two and three periods for the result | As strict: a late one still fails |
+| The tests of a heavy voter, of a tight mesh's closers, and of regions | Their stories became helpers | The same numbers. The harder old cases are back, as expected failures of K13, RV5 and KH4c |
+| `TestCopiedLockLendsStolenKeysNoSay` | It plants its row through the host | As strict. The host would no longer have seen the row |
+| `TestFollowerThatIsGivenEachLongOverdueFailureGetsNoError` | It must pass, at eight moments | Stricter |
+| `TestGapForLongOverdueFailuresHidesNoOutcome` | It gets its error with an old cursor. One of eight moments must show it | As strict. The old one needed FW1, and each outcome is demanded at all eight |
+| `TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime` | It must pass, and its host can ask the voters | Another story, but a truer one. It also forbids the order if the voters' clocks were just set |
+| The tests of XE9, RA2, KH10 and SU5 | They are no longer expected to fail | Stricter |
+| `TestOverloadedRelayFailsNoTestForAHostWhoseAnswersAllWaitForIt` | It wants no suspect, where it wanted the honest relay listed once | Stricter. Ran: without the listing for excuses, `TestRelayThatKeepsExcusingItsLossesIsNamedAndNeverConfirmed` fails |
+| `pruneAgain`, the schedules' `prune`, and `TestStepOfAllClocksDeletesNoTallyInForceAndForgetsNoID` | They name the slots that were shown before | As strict. The old calls relied on LO1 |
+| `TestSagThatDeepensIsAskedAboutAgainAndOneThatStaysIsNot` | Now `TestSagIsAskedAboutAgainOnlyIfItDeepensOrItsShedHasExpired` and `TestLastingSagIsOneEventUntilRepeatAfter` | As strict for the new rule. The repeat is timed to 2 s, and a pulse is not repeated |
+| `TestShedThatNoProposerHasMissedIsOrderedAgainUntilItIsFinishedOrItsSagEnds` | Now `…UntilItsSagEnds`: three repeats in a lasting sag | As strict: the count is exact, and each breaker still trips once |
+| `TestProposerWhoseOwnClockIsWrongAsksOnceInASag`, now `…WhileAShedIsInForce`, and the tests of next sags, proposals and restarts in a sag | They demand silence for up to 30 s, not a minute | Shorter, as the new rule needs: a shed lasts 30 s there |
+| Two tests of a restore that waits, and `TestSagThatReturnsAfterAnotherAuthoritysRestoreIsProposedAgain` | Their first sag ends sooner, or gets an automatic shed | As strict. What they demand afterwards is the same |
+| Three tests of switching by name beside a command that may yet show | Not done 20 s later either, and done after fresh commands | Stricter. The old ones demanded KN4 |
+| The gateway's bench, and the lab's utility | Their manifests are dated now | Easier, as KN5's fix needs: a young network waits for no recap. An old one is left to KN5's own tests |
+| `TestCoilThatTripsAndClosesStopsNoStaging` | Now `…StopsTheStaging` | Stricter. The old one demanded IO10 |
+| The desk's three tests of version 6's count | Two tests of passing over such gateways, and of refusing a shed | They went with that count. `count_test.go` has all three stories for today's |
+| `TestFeederThatHasLeftTheTableIsNotReleasedAndHoldsUpNoShedInASag` | 20 MW are off for 20, not 30, and it awaits the make-up | Stricter. The old one demanded ID10 |
+| `TestAnotherAuthoritysResumeMakesNoSoundFeederReadAsFailed`, and the commands' `answerThat` | Their stand-ins say `barred` and `signs`, as gateways do | As strict |
+| The judge of the desk's drawn shifts | A resume no longer halts an order by itself | Stricter: such an order must now be met exactly. The old judge demanded RV20 |
+| `TestFleetOfVersion5Switches…` and `TestFleetOfVersion6Switches…` | One `TestFleetOfVersion7Switches…`, with the same load | As strict for the one switch that is left. **Narrower:** its stores and gateway states were never written by version 5 or 6, as a fleet's may have been |
+| The stand-in releases, and the test of two protocols | Their formats and protocol have higher numbers | The same stories |
+| `TestTheRiskOfAChangeComesBeforeTheRest` | Its links have a rate | As strict. A thin one is now a risk, and has its own case |
+| The tests of denied calls, of `open` and `close`, of points, of an unwired feeder, of a new disk's receipts and of alerts | Each has one more demand or case | Stricter |
+| The rigs of DNP3, Modbus and MQTT, and the helpers of `prune` and `incident` | They can do more | No old story changed |
+| Drawn scenarios | They start under a second manifest | Harder, with the same draws |
+| `.ci/check-planted` | Any test of the package may catch a bug after 200 seeds, not only a short one | **Weaker, and it stays.** Tests that were short would else have dropped out, but long ones now count too. The ceiling of half stands. Two bugs moved with their lines |
+| `.ci/tests`, and the tests that became `Slow` | It names the slowest tests when it fails | The bound is the same. `check-slow`, `check-long` and `check-race` run them all |
+| `.ci/run` | Linters run first. Steps that only compute leave a quarter of the cores alone | No step or limit changed. Steps on the real clock are starved less often, so they will find less by chance |
+| `.ci/check-alerts`, `check-dnp3`, `check-fleet` and `hunt` | Downloads moved to `.ci/fetch`, and there are more cases | As strict |
+| The outside case of KN23 | It checks by the clock that the host started in time | As strict. The old check demanded the bug's date |
+| The outside case of a moved dispatcher | It waits 35 s for the sag's shed to end | The same verdict. It no longer restores just after the move |
+| The outside case of the feeder that is off longest | It sleeps 30 s, where it awaited a second turn and then 14 s | The same verdict. That turn was ID16 |
+| The outside case of IO7 | It goes back to version 7, and wants version 6 refused | Stricter: it adds an opening by name and a stand-down. The old one accepted a refusal too |

@@ -18,8 +18,19 @@ import (
 
 func TestOneNeighboursFloodPushesNoOtherTrafficOutOfTheLog(t *testing.T) {
 	tooltest.Slow(t)
+	floodTheLog(t, "r-a r-b r-x")
+}
+
+func TestTwoNeighboursEvenFloodsPushNoOtherTrafficOutOfTheLog(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN30", "packets are kept")
+	floodTheLog(t, "r-a r-b r-x r-y")
+}
+
+// floodTheLog has all hosts after the third share one flood.
+func floodTheLog(t *testing.T, links string) {
 	const budget, relay, sender, receiver, flooder = 16 << 20, 0, 1, 2, 3
-	mesh, dir := sim.New(sim.Options{Body: sim.Layout("r-a r-b r-x")}), hostlog.In(t.TempDir())
+	mesh, dir := sim.New(sim.Options{Body: sim.Layout(links)}), hostlog.In(t.TempDir())
 	var ring *hostlog.Ring
 	restart := func() {
 		mesh.Hosts[relay].Crash()
@@ -43,8 +54,11 @@ func TestOneNeighboursFloodPushesNoOtherTrafficOutOfTheLog(t *testing.T) {
 	talk := func(steps, flood int) {
 		for range steps {
 			send(core.Path{sender, relay, receiver}, 1)
-			send(core.Path{flooder, relay}, flood)
-			send(core.Path{flooder, relay, receiver}, flood)
+			flooders := mesh.Hosts[flooder:]
+			for _, h := range flooders {
+				send(core.Path{h.ID, relay}, flood/len(flooders))
+				send(core.Path{h.ID, relay, receiver}, flood/len(flooders))
+			}
 			mesh.Run(200 * time.Millisecond)
 			ring.Flush()
 			letters++

@@ -176,13 +176,24 @@ func TestHostThatGaveUpABuildGoesStraightToTheMendedOne(t *testing.T) {
 }
 
 func TestLiarSetsOffNoSwitchEarlyButForTheHostsBehindIt(t *testing.T) {
+	lieAboutASwitch(t).want("leaf")
+}
+
+func TestLiarSetsOffNoSwitchEarlyEvenBehindIt(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN18", `leaf runs "new"`)
+	lieAboutASwitch(t).want("")
+}
+
+// lieAboutASwitch has b claim to have switched, an hour early.
+func lieAboutASwitch(t *testing.T) *world {
 	w := newWorld(t, square+" a-e d-e c-f b-f b-leaf")
 	w.publish(w.sign("old", "new", time.Hour))
 	w.Run(time.Second)
 	for _, to := range []string{"a", "c", "f", "leaf"} {
 		w.lie("b", to, upgrade.Settled, 2*time.Second)
 	}
-	w.want("leaf")
+	return w
 }
 
 func TestSlowRegionWithTwoBordersFollowsTheMesh(t *testing.T) {

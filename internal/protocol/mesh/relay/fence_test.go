@@ -24,15 +24,15 @@ type fenced struct {
 
 const opener, voter, far, loop = 0, 1, 12, 24
 
-// fencedHosts are more than a home and the longest route.
-const fencedHosts = 300
+// newFenced makes the smallest mesh that has fences.
+func newFenced() *fenced { return newFencedAmong(256) }
 
-func newFenced() *fenced {
+func newFencedAmong(hosts int) *fenced {
 	edges := ""
 	for host := range loop {
 		edges += fmt.Sprintf(" h%d-h%d", host, (host+1)%loop)
 	}
-	for host := loop; host < fencedHosts; host++ {
+	for host := loop; host < hosts; host++ {
 		edges += fmt.Sprintf(" h%d-h%d", map[bool]int{true: far, false: host - 1}[host == loop], host)
 	}
 	body := sim.Layout(edges)
@@ -104,16 +104,17 @@ func (f *fenced) tree(last int) []byte {
 func TestOnlyTheHostsOfADetourCarryAnOpenersFullShareAbroad(t *testing.T) {
 	tooltest.Slow(t)
 	const count, bytes = 80, 9 << 10
+	const hosts = 300 // That is more than a home and the longest route.
 	for name, c := range map[string]struct {
 		from    core.HostID
 		last    int
 		crosses bool
 	}{
 		"a way round":            {opener, loop - 1, true},
-		"a tree of all the mesh": {opener, fencedHosts - 1, false},
+		"a tree of all the mesh": {opener, hosts - 1, false},
 		"a voter's tree":         {loop - 1, loop - 1, false},
 	} {
-		f := newFenced()
+		f := newFencedAmong(hosts)
 		course := block.Course{Tree: f.tree(c.last)}
 		for range count {
 			f.Hosts[c.from].Do(func(n *node.Node) { n.Env.Net.Cast(course, core.PortClaim, core.ClassRound, make([]byte, bytes)) })

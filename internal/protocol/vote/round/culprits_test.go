@@ -146,6 +146,15 @@ func TestMotionThatAConvictionSpoiledIsSavedInTheNextSlotThoughMoreFollow(t *tes
 	}
 }
 
+// The fifteen others would all have voted in time.
+func TestOneConvictionCostsNoRoundThoughSpareBallotsAreFar(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN12", "want it certified as saved")
+	w := strungOut(t, 20*time.Millisecond)
+	w.exposeAtTheSigning(1)
+	w.want(round.Saved, w.propose(0), 2*period, 0)
+}
+
 // A turn of closers is 270 ms. The slot would otherwise wait for the round of the next, which has just begun.
 func TestSlotThatAConvictionSpoiledIsClosedInItsFirstTurn(t *testing.T) {
 	tooltest.Slow(t)

@@ -37,6 +37,16 @@ var onceFailed = []uint64{
 	41036798,
 }
 
+func TestRelayThatNeverSignsStaysWithinItsCredit(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN22", "a relay that never signs still sends")
+	for _, seed := range []uint64{41003882, 41027948, 41031602} {
+		if v := schedule.Run(seed, schedule.Options{}).Violation; v != nil {
+			t.Error(v)
+		}
+	}
+}
+
 func TestSchedulesThatOnceFailedKeepEveryPromise(t *testing.T) {
 	tooltest.Heavy(t)
 	for _, seed := range onceFailed {
