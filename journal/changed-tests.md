@@ -619,8 +619,8 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The schedules' queue: its faults | It also draws a lost disk or a move, urgent proposals, named slots, double tries and lost refusals | Harder in kind, but **thinner in the old faults.** Two draws in five went to the new ones, and after the first of those they do nothing. Ran: with [the old faults in full](patches/queue-faults-on-top.patch), 2 of CI's 909 such seeds fail, so the patch is not in. Seed 148 is [OP2](bugs/OP2-order-of-named-slots-is-lost-with-a-disk.md), and seed 7067 is in the next row |
-| The schedules' queue: its check | It ranks by first try and by named slots, and forbids refusing an agent's last | Stricter. It can raise a false alarm: `rankByNamedSlots` moves back a proposal that has been passed, and whose refusal is yet to come |
+| The schedules' queue: its faults | It also draws a lost disk or a move, urgent proposals, named slots, double tries and lost refusals | Harder in kind, but **it was thinner in the old faults, and has them all again.** Two draws in five went to the new ones, and after the first of those did nothing. Ran: of CI's 909 such seeds, three failed in the thinner form and two in the full one. Seed 7067 is in the next row. The others showed [OP2](bugs/OP2-order-of-named-slots-is-lost-with-a-disk.md). All 909 now pass in both forms |
+| The schedules' queue: its check | It ranks by first try and by named slots, and forbids refusing an agent's last | Stricter, but it raised a false alarm on seed 7067. It moved back a proposal that had been passed, and whose refusal was yet to come. Such a one now keeps its rank, and so may not be saved later. This reader wrote that line, so it still needs another |
 | The outside check's `gets-slot` | It excuses a routine proposal that was `aborted` beside an urgent one which got a slot | A new excuse, which RV22's fix needs. It takes that code and that overlap, on one host |
 | Its `queue-order` | A passed proposal may no longer open at all | Stricter |
 | The relay's tests of fences | Their mesh grew from 256 hosts to 300 | **It had left the edge, and is 256 again.** Ran: they pass. Only the new test of detours needs 300 |
@@ -655,6 +655,7 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The tests of denied calls, of `open` and `close`, of points, of an unwired feeder, of a new disk's receipts and of alerts | Each has one more demand or case | Stricter |
 | The rigs of DNP3, Modbus and MQTT, and the helpers of `prune` and `incident` | They can do more | No old story changed |
 | Drawn scenarios | They start under a second manifest | Harder, with the same draws |
+| The gateways' drawn nights | They are new. CI's leave out the kind `old-reports`, and their dispatchers acknowledge the tie and retired feeders before the last order | No older test is weaker. Their judges were not read |
 | `.ci/check-planted` | Any test of the package may catch a bug after 200 seeds, not only a short one | **Weaker, and it stays.** Tests that were short would else have dropped out, but long ones now count too. The ceiling of half stands. Two bugs moved with their lines |
 | `.ci/tests`, and the tests that became `Slow` | It names the slowest tests when it fails | The bound is the same. `check-slow`, `check-long` and `check-race` run them all |
 | `.ci/run` | Linters run first. Steps that only compute leave a quarter of the cores alone | No step or limit changed. Steps on the real clock are starved less often, so they will find less by chance |

@@ -46,6 +46,19 @@ type entry struct {
 	agent     manifest.AgentID
 	arrival   uint64
 	id        string
+	// moved says that its agent has put it back there, by naming an earlier slot for another.
+	moved bool
+}
+
+// replaces says which of two entries for one id holds. A retry must not move an id back, so its first arrival holds until its agent moves it.
+func (e entry) replaces(old entry) bool {
+	switch {
+	case e.moved != old.moved:
+		return e.moved
+	case e.moved || e.id == "":
+		return e.arrival > old.arrival
+	}
+	return e.arrival < old.arrival
 }
 
 func (e entry) put(w *wire.Writer) {
@@ -53,10 +66,11 @@ func (e entry) put(w *wire.Writer) {
 	wire.PutID(w, e.agent)
 	w.Uint(e.arrival)
 	w.Text(e.id)
+	w.Bool(e.moved)
 }
 
 func readEntry(r *wire.Reader) entry {
-	return entry{wire.ID[manifest.AuthorityID](r), wire.ID[manifest.AgentID](r), r.Uint(), r.Text(maxID)}
+	return entry{wire.ID[manifest.AuthorityID](r), wire.ID[manifest.AgentID](r), r.Uint(), r.Text(maxID), r.Bool()}
 }
 
 func packet(kind byte, about entry) wire.Writer {
@@ -129,7 +143,7 @@ func (q *queue) dropCopies(which func(*copied) bool) {
 	})
 }
 
-// keep holds an id's first arrival, and an agent's last word of what is passed.
+// keep holds an id's place, and an agent's last word of what is passed.
 func (q *queue) keep(c *copied) {
 	if r, taken := q.rounds.History.Log(q.authority).RoundOf(c.id); c.id != "" && taken && r.State == round.Saved {
 		return
@@ -139,7 +153,7 @@ func (q *queue) keep(c *copied) {
 	for _, old := range q.copies {
 		switch {
 		case old.agent != c.agent:
-		case old.id == c.id && (old.arrival == c.arrival || (old.arrival > c.arrival) == (c.id == "")):
+		case old.id == c.id && !c.replaces(old.entry):
 			return
 		case old.id != "":
 			oldest, held = cmp.Or(oldest, old), held+1

@@ -36,32 +36,3 @@ func TestPassedProposalIsRefusedHoweverManyOthersAreUnsaved(t *testing.T) {
 	})
 	o.wantPassed(o.ask("restore", false))
 }
-
-func TestOrderOfNamedSlotsOutlastsALostDisk(t *testing.T) {
-	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "OP2", `\["second" "first"\]`)
-	loseOrderOfNamedSlots(t, true)
-}
-
-func TestOrderOfNamedSlotsOutlastsARestart(t *testing.T) {
-	tooltest.Slow(t)
-	loseOrderOfNamedSlots(t, false)
-}
-
-// loseOrderOfNamedSlots has an agent book a slot, and later an earlier one. The host restarts before either, and both are given again.
-func loseOrderOfNamedSlots(t *testing.T, losesDisk bool) {
-	o := newOrdering(t)
-	for i, id := range []string{"second", "first"} {
-		p := o.inSlot(uint64(3-i), queued(0, id))
-		o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Add(p) })
-		o.Run(300 * time.Millisecond) // Its copies are made.
-	}
-	disk := o.Hosts[0].Disk
-	if losesDisk {
-		disk = sim.NewDisk()
-	}
-	o.restartOn(disk)
-	o.give(queued(0, "first"), queued(0, "second"))
-	o.Run(30 * time.Second)
-	o.wantSaved([]string{"first", "second"})
-}

@@ -35,7 +35,11 @@ type place struct {
 	// passed says that it could now only be saved out of order. That is final, since a try whose
 	// refusal was lost comes back looking just like one that is meant to follow.
 	passed bool
+	// moved is as in an entry. It is not stored, since a start asks only for later arrivals than its disk has.
+	moved bool
 }
+
+func (q *queue) entryOf(e *place) entry { return entry{q.authority, e.agent, e.arrival, e.id, e.moved} }
 
 // newQueue reads the places that earlier starts have left.
 func newQueue(in *Intake, authority manifest.AuthorityID) *queue {
@@ -107,21 +111,22 @@ func (q *queue) placeOf(p *Proposal) *place {
 	if e == nil {
 		// The date puts it behind places that other hosts have yet to tell of.
 		q.arrivals = max(q.arrivals+1, uint64(max(0, q.env.Wall().UnixNano())))
-		e = q.placeAt(p.Agent, p.Question.ID, q.arrivals)
-		q.copySoon(entry{q.authority, e.agent, e.arrival, e.id})
+		e = q.placeAt(entry{q.authority, p.Agent, q.arrivals, p.Question.ID, false})
+		q.copySoon(q.entryOf(e))
 	}
 	e.urgent = p.Urgent
 	return e
 }
 
-// placeAt gives an id a place, unless it has an earlier one.
-func (q *queue) placeAt(agent manifest.AgentID, id string, arrival uint64) *place {
+// placeAt gives an id a place, unless the one that it has holds.
+func (q *queue) placeAt(given entry) *place {
+	agent, id, arrival := given.agent, given.id, given.arrival
 	e := q.find(agent, id)
 	switch {
 	case e == nil:
 		q.makeRoom(agent)
 		e = &place{line: line{agent: agent}, id: id}
-	case e.arrival <= arrival:
+	case !given.replaces(q.entryOf(e)):
 		return e
 	default:
 		q.forget(func(other *place) bool { return other == e })
@@ -130,7 +135,7 @@ func (q *queue) placeAt(agent manifest.AgentID, id string, arrival uint64) *plac
 	for ; at < len(q.places) && q.places[at].arrival == arrival; at++ { // Another host has used that key.
 		arrival++
 	}
-	e.arrival, e.passed = arrival, e.passed || arrival < q.fronts[agent]
+	e.arrival, e.moved, e.passed = arrival, given.moved, e.passed || arrival < q.fronts[agent]
 	q.places, q.arrivals = slices.Insert(q.places, at, e), max(q.arrivals, arrival)
 	q.store(e)
 	if at := slices.IndexFunc(q.waiting, func(p *Proposal) bool { return p.place == e }); at >= 0 {
@@ -153,9 +158,9 @@ func (q *queue) orderByNamedSlots(p *Proposal) {
 		e := other.place
 		q.forget(func(old *place) bool { return old == e })
 		q.arrivals++
-		e.arrival, q.places = q.arrivals, append(q.places, e)
+		e.arrival, e.moved, q.places = q.arrivals, true, append(q.places, e)
 		q.store(e)
-		q.copySoon(entry{q.authority, e.agent, e.arrival, e.id})
+		q.copySoon(q.entryOf(e))
 	}
 }
 
@@ -173,7 +178,7 @@ func (q *queue) makeRoom(agent manifest.AgentID) {
 // noteRound marks all that an agent gave before a proposal which has a round.
 func (q *queue) noteRound(opened *place) {
 	if q.passAllBefore(opened.agent, opened.arrival) {
-		q.copySoon(entry{q.authority, opened.agent, opened.arrival, ""})
+		q.copySoon(entry{q.authority, opened.agent, opened.arrival, "", false})
 	}
 	q.sync()
 }

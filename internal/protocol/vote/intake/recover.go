@@ -95,7 +95,7 @@ func (q *queue) recover(agent manifest.AgentID, keepers []core.HostID) {
 
 func (q *queue) ask(agent manifest.AgentID, r *recovery, keeper core.HostID, tries int) {
 	after := r.after[keeper]
-	q.env.Routes.Send(keeper, core.PortPlaces, core.ClassRound, packet(kindAsk, entry{q.authority, agent, after, ""}))
+	q.env.Routes.Send(keeper, core.PortPlaces, core.ClassRound, packet(kindAsk, entry{q.authority, agent, after, "", false}))
 	q.env.After(firstRepeat<<tries, func() {
 		if now, awaited := r.after[keeper]; awaited && now == after && q.recoveries[agent] == r && tries+1 < maxTries {
 			q.ask(agent, r, keeper, tries+1)
@@ -170,7 +170,7 @@ func (q *queue) adopt(c *copied) {
 	if c.id == "" {
 		q.passAllBefore(c.agent, c.arrival)
 	} else {
-		q.placeAt(c.agent, c.id, c.arrival)
+		q.placeAt(c.entry)
 	}
 	q.sync()
 }

@@ -112,3 +112,27 @@ func TestDeadKeeperHoldsUpNoFreshIDAndAnotherOnlyBriefly(t *testing.T) {
 		}
 	}
 }
+
+// An agent books a slot, and then an earlier one. Its host restarts before either, and both are given again, in any order.
+func TestOrderOfNamedSlotsOutlastsTheDisk(t *testing.T) {
+	tooltest.Slow(t)
+	for _, disk := range []string{"own", "new", "old"} {
+		for _, again := range [][2]string{{"first", "second"}, {"second", "first"}} {
+			t.Run(fmt.Sprint(disk, again), func(t *testing.T) {
+				o := newOrdering(t)
+				book := func(ahead uint64, id string) {
+					p := o.inSlot(ahead, queued(0, id))
+					o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Add(p) })
+					o.Run(300 * time.Millisecond) // Its copies are made.
+				}
+				book(3, "second")
+				disks := map[string]*sim.Disk{"own": o.Hosts[0].Disk, "new": sim.NewDisk(), "old": o.Hosts[0].Disk.Copy()}
+				book(2, "first")
+				o.restartOn(disks[disk])
+				o.give(queued(0, again[0]), queued(0, again[1]))
+				o.Run(30 * time.Second)
+				o.wantSaved([]string{"first", "second"})
+			})
+		}
+	}
+}

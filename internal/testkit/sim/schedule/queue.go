@@ -65,10 +65,16 @@ func (w *world) playQueue() {
 	q := &queued{w: w, random: rand.New(rand.NewPCG(w.chance, 3)), savedIn: map[string]uint64{}}
 	w.tell("agents propose runs of decisions, with a clock of their own")
 	q.begin()
-	for range 1 + q.random.IntN(4) {
+	for left := 1 + q.random.IntN(4); left > 0; {
 		period := q.Chain.Latest().Authorities[0].Period
 		q.Run(period*time.Duration(1+q.random.IntN(3)) - q.Now()%period + upTo(q.random, 25*time.Millisecond)) // That is within a round.
+		if !q.uprooted && q.random.IntN(5) < 2 {                                                               // This comes on top of the other faults.
+			q.uproot(q.Hosts[pick(q.random, 0, 0, 1, 2)], q.random.IntN(2) == 0)
+			q.Run(upTo(q.random, 6*time.Second))
+			continue
+		}
 		q.disturb()
+		left--
 	}
 	if !q.RunUntil(3*time.Minute, func() bool { return !slices.ContainsFunc(q.decisions, q.undecided) }) {
 		w.broke("L1", "the decision %q is neither saved nor refused", q.decisions[slices.IndexFunc(q.decisions, q.undecided)].id)
@@ -145,13 +151,18 @@ func (q *queued) keepProposing() {
 // rankByNamedSlots follows an agent that names an earlier slot than those for which it still waits.
 func (q *queued) rankByNamedSlots(d *decision, n *node.Node) {
 	later := slices.DeleteFunc(slices.Clone(q.decisions), func(other *decision) bool {
-		return other.agent != d.agent || other.named <= d.named || other.waitsOn != n || other.refused
+		return other.agent != d.agent || other.named <= d.named || other.waitsOn != n || other.refused || q.overtaken(other)
 	})
 	slices.SortFunc(later, func(a, b *decision) int { return cmp.Or(cmp.Compare(a.named, b.named), a.given-b.given) })
 	for _, other := range later {
 		q.given++
 		other.given = q.given
 	}
+}
+
+// overtaken reports whether a later decision of the same agent has had a round. The host may have yet to say so.
+func (q *queued) overtaken(d *decision) bool {
+	return slices.ContainsFunc(q.decisions, func(later *decision) bool { return later.agent == d.agent && later.given > d.given && later.slot != 0 })
 }
 
 // atHome is a caller that may propose only at its agent's host.
@@ -201,10 +212,10 @@ func (q *queued) try(d *decision, n *node.Node) *intake.Proposal {
 	return p
 }
 
-// disturb stalls some hosts, splits the mesh or restarts one, and mends that. Once in a schedule a host may lose its disk or an agent.
+// disturb stalls some hosts, splits the mesh or restarts one, and mends that.
 func (q *queued) disturb() {
 	hit, lasting := pick(q.random, q.Hosts[:1], q.Hosts[1:2], q.Hosts[2:], q.Hosts[:2]), upTo(q.random, 6*time.Second)
-	switch fault := q.random.IntN(5); fault {
+	switch q.random.IntN(3) {
 	case 0:
 		for _, h := range hit {
 			h.Pause()
@@ -213,10 +224,6 @@ func (q *queued) disturb() {
 	case 1:
 		q.Partition(hit[0].ID, hit[len(hit)-1].ID)
 		defer q.Heal()
-	case 2, 3:
-		if !q.uprooted {
-			q.uproot(hit[0], fault == 2)
-		}
 	default:
 		hit[0].Crash()
 		defer hit[0].Start()
