@@ -278,7 +278,9 @@ func (c *Channel) worthTaking(path core.Path, roundTrip, now time.Duration) bool
 }
 
 // avoided reports whether a path is only for when no other works.
-func (c *Channel) avoided(path core.Path) bool { return route.CrossesAvoided(c.set.env.Manifest(), path) }
+func (c *Channel) avoided(path core.Path) bool {
+	return route.CrossesAvoided(c.set.env.Manifest(), path)
+}
 
 // isBehind reports whether records have been waiting for a round trip, because of a queue.
 func (c *Channel) isBehind(best *way, now time.Duration) bool {

@@ -68,7 +68,8 @@ func (w *world) playQueue() {
 	for left := 1 + q.random.IntN(4); left > 0; {
 		period := q.Chain.Latest().Authorities[0].Period
 		q.Run(period*time.Duration(1+q.random.IntN(3)) - q.Now()%period + upTo(q.random, 25*time.Millisecond)) // That is within a round.
-		if !q.uprooted && q.random.IntN(5) < 2 {                                                               // This comes on top of the other faults.
+		// An uprooting comes on top of the other faults.
+		if !q.uprooted && q.random.IntN(5) < 2 {
 			q.uproot(q.Hosts[pick(q.random, 0, 0, 1, 2)], q.random.IntN(2) == 0)
 			q.Run(upTo(q.random, 6*time.Second))
 			continue
