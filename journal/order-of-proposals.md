@@ -26,9 +26,9 @@ Since the caller may now give the order anew, the host says `aborted` only once 
 | **Also on keepers:** the authority's first three voters and first two openers | Needs no change to clients or evidence |
 
 The agent's host signs each copy. Unsigned ones would let a keeper have any id refused that it can guess.
-A place is copied 50 ms after its arrival if it is still unsaved, and no round waits for that.
+A place is copied 50 ms after its arrival if it is still unsaved, and no round waits for that. It is offered until each keeper has confirmed it.
 A host asks the keepers when it has caught up, and when an agent moves to it. Ids that are undated, or dated before then, wait for the answers.
-They wait for a silent keeper for half a second and half a deadline. To wait for good would let one dead host stop an agent.
+They wait for a silent keeper for half a second, and for half a deadline more unless a voucher speaks for the disk. To wait for good would let one dead host stop an agent.
 
 [OP1](bugs/OP1-order-is-forgotten-beyond-its-copies.md) is what that leaves.
 

@@ -26,7 +26,7 @@ const (
 	maxCopies = 4 * maxWaiting
 	// A host signs copiesAtOnce in each copyGap. A round on fast links is saved before its turn comes.
 	copyGap, copiesAtOnce = 50 * time.Millisecond, 4
-	// A packet that gets no answer is sent again after firstRepeat, and then after twice as long each time, maxTries in all.
+	// A question that gets no answer is sent again after firstRepeat, and then after twice as long each time, maxTries in all.
 	firstRepeat, maxTries = 500 * time.Millisecond, 7
 	// Each origin may send packetBurst at once, and then one in each packetGap.
 	packetGap, packetBurst = 10 * time.Millisecond, 100
@@ -200,24 +200,10 @@ func (q *queue) copySome() {
 	}, func() {
 		for _, c := range batch {
 			q.keep(c)
-			q.send(c, 0)
+			q.send(c)
 		}
 		q.env.After(copyGap, q.copySome)
 	})
-}
-
-// send gives a copy to the keepers that have not confirmed it.
-func (q *queue) send(c *copied, tries int) {
-	if tries == maxTries || !slices.Contains(q.copies, c) {
-		return
-	}
-	owed := slices.DeleteFunc(keepersIn(q.env.Manifest(), q.authority), func(host core.HostID) bool { return host == q.env.Self || c.keptBy.Has(int(host)) })
-	for _, keeper := range owed {
-		q.env.Routes.Send(keeper, core.PortPlaces, core.ClassRound, append([]byte{kindCopy}, c.statement.Encode()...))
-	}
-	if len(owed) > 0 {
-		q.env.After(firstRepeat<<tries, func() { q.send(c, tries+1) })
-	}
 }
 
 func (in *Intake) receive(p core.Packet) {
@@ -242,6 +228,7 @@ func (in *Intake) receive(p core.Packet) {
 	case p.Payload[0] == kindKept && q != nil:
 		if at := slices.IndexFunc(q.copies, func(c *copied) bool { return c.entry == about }); at >= 0 {
 			q.copies[at].keptBy.Add(int(p.Origin))
+			q.confirmed(p.Origin)
 		}
 	}
 }

@@ -45,6 +45,7 @@ func (q *queue) entryOf(e *place) entry { return entry{q.authority, e.agent, e.a
 func newQueue(in *Intake, authority manifest.AuthorityID) *queue {
 	q := &queue{Intake: in, authority: authority, fronts: map[manifest.AgentID]uint64{}, recoveries: map[manifest.AgentID]*recovery{}}
 	q.loadCopies()
+	in.env.HostRestarted.Watch(q.doubtKeeper)
 	in.env.ScanRows(placesTable, authority, 0, func(arrival uint64, value []byte) bool {
 		r := wire.NewReader(value)
 		q.arrivals = arrival
@@ -81,7 +82,7 @@ func (in *Intake) sync() {
 		return
 	}
 	in.unsynced, in.syncing = false, true
-	in.env.Disk.Sync(func(error) { // The store tries again by itself.
+	in.env.SyncVouched(func(error) { // The store tries again by itself.
 		in.syncing = false
 		in.sync()
 	})

@@ -43,6 +43,7 @@ type queue struct {
 	// uncopied holds what it has yet to sign, and copying says that it is about to.
 	uncopied []entry
 	copying  bool
+	resends  resends
 }
 
 func (q *queue) add(p *Proposal) {

@@ -16,6 +16,12 @@ import (
 // pageCopies is how many places a keeper sends in one answer.
 const pageCopies = 6
 
+// clockSlack is how far ahead of this host's clock a revoked host's may have been.
+const clockSlack = time.Minute
+
+// wholeTable has a row for each authority and agent whose places are all on this disk, with the number of the manifest under which that was so.
+const wholeTable core.Table = "proposal-places-whole"
+
 var errRecovering = errors.New("this host is asking others for the order of the agent's earlier proposals")
 
 // recovery fetches an agent's places from the keepers, since its host may have lost them, or never have had them.
@@ -28,33 +34,34 @@ type recovery struct {
 	checking wire.Bits
 	// heard is when it first asked, or last got a full page. Silent keepers are awaited only for a while from then, or any one could stop the agent.
 	heard time.Duration
+	// resumes says that the last incarnation had all the places, and that a voucher speaks for its disk. Only its unsynced ones can be missing.
+	resumes bool
 }
 
 // followManifest begins a recovery for each proposer that is new to this incarnation, and gives new keepers their copies.
 func (in *Intake) followManifest() {
 	env, last := in.env, in.followed
 	m := env.Manifest()
-	if in.followed = m; env.NoStore || last == nil && env.FirstStart && m.Number == 1 {
+	if in.followed = m; env.NoStore {
 		return
 	}
+	founder := env.FirstStart && m.Number == 1
 	for at, a := range m.Authorities {
 		id := manifest.AuthorityID(at)
 		for _, agent := range a.Proposers {
 			isHere := func(m *manifest.Manifest) bool { return m.Agents[agent].Host == env.Self }
 			switch {
 			case a.Retired || !isHere(m):
-			case last == nil:
+			case last == nil && !founder:
 				in.queueOf(id).recover(agent, keepersIn(m, id))
-			case int(agent) < len(last.Agents) && !isHere(last):
+			case last != nil && int(agent) < len(last.Agents) && !isHere(last):
 				in.queueOf(id).recover(agent, append(slices.Concat(keepersIn(m, id), keepersIn(last, id)), last.Agents[agent].Host))
+			default:
+				in.noteWhole(id, agent)
 			}
 		}
-		if q := in.queues[id]; q != nil && last != nil && !slices.Equal(keepersIn(last, id), keepersIn(m, id)) {
-			for _, c := range q.copies {
-				if c.statement.Host == env.Self {
-					q.send(c, 0)
-				}
-			}
+		if q := in.queues[id]; q != nil {
+			q.resendSoon()
 		}
 	}
 }
@@ -63,6 +70,8 @@ func (q *queue) recover(agent manifest.AgentID, keepers []core.HostID) {
 	env := q.env
 	r := &recovery{slot: env.Manifest().Authorities[q.authority].SlotAt(env.Wall()), after: map[core.HostID]uint64{}}
 	q.recoveries[agent] = r
+	under, left := env.Bequest(wholeTable, core.RowKey(q.authority, uint64(agent)))
+	r.resumes = left && under == env.Manifest().Number
 	// A disk holds all that came before its last place.
 	var known uint64
 	for _, e := range q.places {
@@ -85,6 +94,7 @@ func (q *queue) recover(agent manifest.AgentID, keepers []core.HostID) {
 		for _, keeper := range slices.Sorted(maps.Keys(r.after)) {
 			q.ask(agent, r, keeper, 0)
 		}
+		q.noteWhole(q.authority, agent)
 	}
 	if env.CatchUp.Complete() {
 		askAll()
@@ -106,10 +116,28 @@ func (q *queue) ask(agent manifest.AgentID, r *recovery, keeper core.HostID, tri
 // recovering reports whether a proposal may have a place that the keepers have yet to tell of.
 func (q *queue) recovering(p *Proposal) bool {
 	r := q.recoveries[p.Agent]
-	if r == nil || len(r.after) == 0 || tally.DateOf(p.Question.ID) > r.slot {
-		return false
+	return r != nil && tally.DateOf(p.Question.ID) <= r.slot && q.awaits(r)
+}
+
+// awaits reports whether some keeper's answer is still worth waiting for.
+func (q *queue) awaits(r *recovery) bool {
+	patience := firstRepeat
+	if !r.resumes || q.env.Continues == 0 {
+		patience += q.env.Manifest().Authorities[q.authority].Deadline / 2
 	}
-	return !q.env.CatchUp.Complete() || q.env.Now() < r.heard+firstRepeat+q.env.Manifest().Authorities[q.authority].Deadline/2
+	return len(r.after) > 0 && (!q.env.CatchUp.Complete() || q.env.Now() < r.heard+patience)
+}
+
+// noteWhole tells the next incarnation that it need not wait long for an agent's places, as soon as this one no longer does.
+func (in *Intake) noteWhole(id manifest.AuthorityID, agent manifest.AgentID) {
+	env, q := in.env, in.queues[id]
+	switch {
+	case env.Memory == nil || env.Manifest().Agents[agent].Host != env.Self:
+	case q != nil && q.recoveries[agent] != nil && !q.recoveries[agent].resumes && q.awaits(q.recoveries[agent]):
+		env.After(firstRepeat, func() { in.noteWhole(id, agent) })
+	default:
+		env.Bequeath(wholeTable, core.RowKey(id, uint64(agent)), env.Manifest().Number)
+	}
 }
 
 // page answers a question with the agent's word of what is passed, and its next places.
@@ -160,10 +188,13 @@ func (q *queue) takePage(keeper core.HostID, asked entry, body *wire.Reader) {
 }
 
 // adopt takes in a verified copy, unless its signer is known to have been an intruder's.
+// A revoked host may merely be dead, so its word on the past holds. Whoever has its key now must have no say in what is yet to come.
 func (q *queue) adopt(c *copied) {
 	signer := c.statement.Host
 	key, _, _ := q.env.Chain.KeyAt(c.statement.Manifest, signer)
-	if _, _, convicted := q.env.Standing.Convicted(key); convicted || q.env.Manifest().Hosts[signer].Revoked {
+	m, soon := q.env.Manifest(), q.env.Wall().Add(clockSlack)
+	ahead := int64(c.arrival) > soon.UnixNano() || tally.DateOf(c.id) > m.Authorities[q.authority].SlotAt(soon)
+	if _, _, convicted := q.env.Standing.Convicted(key); convicted || ahead && m.Hosts[signer].Revoked {
 		return
 	}
 	q.arrivals = max(q.arrivals, c.arrival)
