@@ -44,7 +44,9 @@ About 60 stories were read. The bugs are named by their symptoms, and no fix was
 | E | ID9, ID13, a renamed feeder as in ID10, and an open tie that counts as shed, as in KN6 | KN4, IF6 |
 | F | A feeder that stays off in silence, as in IG12. A stand-down that no resume ends after a step of the clocks | ID11, ID17, RV20 |
 
-On the fixed code it then found the bugs whose ids begin with LN.
+On the fixed code it then found the bugs whose ids begin with LN. Failures there fell from 23 of 300 to 16 of 500, and then to 5 of 600, which were LN10 and LN11.
+Another 40, drawn without `all-clocks`, showed LN12. So fresh nights still find about one bug in some hundreds, and the 10,000 that this work aimed at have not been played.
+CI plays the first 40 of those 600, which meet no open bug. It leaves out the kind `old-reports`, which often shows LN9.
 
 ## Each rule is needed
 

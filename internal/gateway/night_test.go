@@ -84,6 +84,42 @@ func TestRotationBesideGatewaysOfVersion7OpensNothingForAFeederThatCannotClose(t
 	})
 }
 
+func TestDeskThatWasOffWhileAllClocksRanAheadGivesOrdersOnceTheyAreRight(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "LN11", "its order fails: the voters have not agreed")
+	var err error
+	onNight(t, 1, nil, func(n *night) {
+		away, other := n.centres[0], n.centres[1]
+		away.stop()
+		n.happens(func() { n.ahead = 2 * time.Hour }, "all clocks are ahead")
+		time.Sleep(10 * second)
+		tooltest.Must(0, n.give(other, &qmeshv1.OrderRequest{Mw: new(nightFeederMW)}))
+		time.Sleep(5 * second)
+		n.happens(func() { n.ahead = 0 }, "all clocks are right")
+		away.start()
+		time.Sleep(time.Minute)
+		err = n.give(away, &qmeshv1.OrderRequest{Mw: new(2 * nightFeederMW)})
+	})
+	if err != nil {
+		t.Error("its order fails:", err)
+	}
+}
+
+func TestShedFeederThatIsRenamedAndRewiredIsNotTakenForClosed(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "LN12", "E: a calm screen has the wrong load")
+	onNight(t, 1, nil, func(n *night) {
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW)}))
+		time.Sleep(10 * second)
+		b := n.breakers[0]
+		(&nightEvent{night: n, breaker: b, pick: 1}).rename()
+		(&nightEvent{night: n, breaker: b, pick: 2}).rewire()
+		time.Sleep(10 * second)
+		b.yard.restart(false, second, b.yard.deploy)
+		time.Sleep(30 * second)
+	})
+}
+
 // onNight fails with the whole story if that breaks an invariant.
 func onNight(t *testing.T, seed uint64, kinds []nightKind, story func(*night)) (n *night) {
 	synctest.Test(t, func(t *testing.T) { n = playNight(t, seed, kinds, story) })
