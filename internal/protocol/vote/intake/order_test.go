@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/intake"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // give adds proposals in one event, behind another agent's, which takes the present slot. Their answers come into the result.
@@ -129,4 +130,14 @@ func TestFarCallerKeepsItsPlaceWhileItProposesAgain(t *testing.T) {
 		n.Proposals.Add(queued(0, "second"))
 	})
 	o.wantSaved([]string{"first", "second"})
+}
+
+func TestNamedSlotMovesNoProposalBehindOneThatNamesNone(t *testing.T) {
+	tooltest.Slow(t)
+	for _, ahead := range []uint64{0, 2} { // The present slot is taken, so the third proposal is refused for that one.
+		o := newOrdering(t)
+		answers := o.give(o.inSlot(3, queued(0, "restore")), queued(0, "shed"), o.inSlot(ahead, queued(0, "third")))
+		o.wantSaved([]string{"shed"}, "restore")
+		o.wantPassed(answers[0])
+	}
 }

@@ -147,13 +147,25 @@ func (q *queue) placeAt(given entry) *place {
 
 // orderByNamedSlots puts behind a proposal those of its agent that still wait for later slots than it names.
 // The agent has then stated their order itself, as a standby does that books slots ahead.
+// It has stated none against an id that waits for no named slot, so nothing is moved past one of those.
 func (q *queue) orderByNamedSlots(p *Proposal) {
+	if p.Slot == 0 {
+		return
+	}
 	var later []*Proposal
-	for _, other := range q.waiting {
-		if p.Slot != 0 && other.Slot > p.Slot && other.Agent == p.Agent && !other.place.passed && other.place.arrival < p.place.arrival {
+	for _, e := range slices.Backward(q.places) {
+		if e.agent != p.Agent || e.passed || e == p.place {
+			continue
+		}
+		at := slices.IndexFunc(q.waiting, func(other *Proposal) bool { return other.place == e && other.Slot != 0 })
+		if at < 0 {
+			break
+		}
+		if other := q.waiting[at]; other.Slot > p.Slot && e.arrival < p.place.arrival {
 			later = append(later, other)
 		}
 	}
+	slices.Reverse(later)
 	slices.SortStableFunc(later, func(a, b *Proposal) int { return cmp.Compare(a.Slot, b.Slot) })
 	for _, other := range later {
 		e := other.place
