@@ -175,7 +175,7 @@ func (a *Archive) checkSigned(i *Inventory, only string) {
 		}
 	}
 	lack(a.Altered(), "their file has been changed")
-	lack(a.Outdated(), "a manifest that its signer had not seen has replaced that key, or forced other voters in. Run `qmesh archive` again")
+	lack(a.Outdated(), "a manifest that its signer had not seen has replaced that key, or forced other voters in. Run `qmesh archive` again, or give every manifest since its last run with --manifest")
 	lack(a.Lost(func(covers *qmeshv1.SlotRange) bool { return held[nameOf(covers)] }), "their file is gone")
 	for _, r := range a.Unlisted() {
 		if only == "" || only == r.GetAuthority() {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -162,9 +163,12 @@ func TestCloseOntoAFaultIsNotCalledNoMove(t *testing.T) {
 		b.set("position", 1)
 		b.with(func() { b.stuck, b.witness = true, func(*site, string, field.Command) { b.values["count"] += 2 } })
 		b.closeByHand("feeder")
-		if b.want(5*second, "shut=1", missed); !strings.Contains(b.logged(), "and is open again") {
-			t.Error(b.logged())
-		}
+		b.want(5*second, "shut=1", missed)
+		b.g.locked(func() {
+			if why := b.g.outputs[0].logged.alarm.Why; !strings.Contains(why, "and is open again") {
+				t.Error(why)
+			}
+		})
 	})
 }
 
@@ -212,5 +216,57 @@ func TestRestoreLeavesAFeederThatAStepKeepsAgainAfterAFailedRelease(t *testing.T
 		}
 		b.renew()
 		b.want(5*second, "shut=1", "")
+	})
+}
+
+func TestRestoreThatADeadLineHasKeptFromAReserveIsProposedAgain(t *testing.T) {
+	onBench(t, reserve, func(b *bench) {
+		b.closeReserve()
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.automatic("restore", "restore")
+		time.Sleep(validFor - second)
+		b.with(func() { b.asked = nil })
+		b.wantAsked(5*second, "restore")
+	})
+}
+
+func TestCountThatMovesAheadOfItsContactIsNoCloseOntoAFault(t *testing.T) {
+	onBench(t, counted, func(b *bench) {
+		b.set("position", 1)
+		b.with(func() { b.stuck, b.witness = true, func(*site, string, field.Command) { b.values["count"]++ } })
+		b.closeByHand("feeder")
+		time.Sleep(3 * second)
+		b.with(func() { b.values["position"] = 0 })
+		if b.want(5*second, "shut=1", ""); strings.Contains(b.logged(), "is open again") {
+			t.Error(b.logged())
+		}
+	})
+}
+
+func TestPersonsCloseOutlastsAnEditOfTheBreakersPoints(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.set("position", 1)
+		first := b.stepOf(1, []int{theirs}, nil)
+		b.give(first)
+		b.set("position", 0)
+		b.shutDown()
+		edited := strings.Replace(stationTables+tabled, `at = "lockout" }`, `at = "a" }`, 1)
+		tooltest.Must(0, os.WriteFile(b.path, []byte(edited), 0o600))
+		b.sign(func(f *manifest.Feeder) {
+			f.Points[slices.IndexFunc(f.Points, func(p manifest.Point) bool { return p.Key == "lockout" })].Value = "a"
+		})
+		b.restart(second)
+		b.give(b.stepAfter(first, []int{ours}, nil))
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestTripThatLeftJustBeforeACrashIsStillTheOrders(t *testing.T) {
+	tooltest.ExpectFailure(t, "LW3", "it was moved by")
+	onTable(t, tabled, func(b *bench) {
+		b.rotate(ours)
+		b.restart(second)
+		time.Sleep(second)
+		b.wantMover(switchgear.ByStep)
 	})
 }

@@ -211,8 +211,10 @@ func (g *Gateway) loadState() {
 			if o.resume(kept, unedited && (permitsHold || o.Level)); o.Permit != nil && !kept.Guarded && had(nil) {
 				o.Permit.CarryUncounted()
 			}
-			if unedited {
-				o.Mover = kept.Mover
+			if m := kept.Mover; unedited {
+				o.Mover = m
+			} else if m != nil && m.Level == switchgear.Closed { // A person's close still stands, and a shed's is opened by no restore.
+				o.Mover, m.Doubted = m, true
 			}
 			if s.Boot != g.state.Boot {
 				o.Mover.Reboot()

@@ -155,7 +155,7 @@ func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 			lines = append(lines, "no standby can say that for these gateways, which do not report. Mend them, or name another first in the table: "+list(gone))
 		}
 		if closed := where(p.feeders, func(f *feeder) bool { return f.overruled && f.Ordered }); len(closed) > 0 {
-			lines = append(lines, "closed by a person since the order began, so only a new order takes them: "+names(closed))
+			lines = append(lines, "closed by a person since the order began, or at a time that is not known, so only a new order takes them: "+names(closed))
 		}
 	}
 	return lines

@@ -91,6 +91,8 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return Unconfirmed, "nothing shows its position"
 	case t.Stage == Sent && t != o.command && o.CameBack(t, r):
 		return o.late(t, v, "it has moved since the command, and is open again. It may have closed onto a fault")
+	case t.Stage == Sent && t != o.command && o.stirred(t, r):
+		return o.late(t, v, "its count of operations has moved since the command, and it still reads open")
 	case t.Stage == Sent && t != o.command:
 		return o.late(t, v, cmp.Or(t.Trouble, "it has not been seen to move since the command"))
 	case v.Standby && unseen:
@@ -117,10 +119,16 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
 }
 
-// CameBack reports whether a breaker reads open though it has moved since a task's close left. One that has stayed closed for a while has not come back.
+// CameBack reports whether a breaker has closed on a task's command, and is open again. A count may move well ahead of its contact.
+// One that has stayed closed for a while has not come back.
 func (o *Output) CameBack(t *Task, r Reading) bool {
 	held := t.Stage == Done && r.Switched.Sub(o.last.left) > BlindFor
-	return !o.Level && t.Lowered && o.last.task == t && r.Known && r.Level == Open && r.Switched.After(o.last.left) && !held
+	return !held && o.stirred(t, r) && (r.Turned.After(o.last.left) || r.Taken.Sub(r.Switched) >= 2*o.Within)
+}
+
+// stirred reports whether a breaker reads open though its contact or its count has moved since a task's close left.
+func (o *Output) stirred(t *Task, r Reading) bool {
+	return !o.Level && t.Lowered && o.last.task == t && r.Known && r.Level == Open && r.Switched.After(o.last.left)
 }
 
 // stranded reports whether a task is gateways' shed that alone keeps load off, though its restore is overdue.

@@ -240,7 +240,7 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 	}
 }
 
-// WantsAgain returns the newest order of a question if another like it could do at once what it has not: it is a restore that has expired unsent, or a shed that has been undone.
+// WantsAgain returns the newest order of a question if another like it could do at once what it has not: it is a restore that has expired unfinished, or a shed that has been undone.
 func (o *Output) WantsAgain(question string, v View) *Order {
 	for _, t := range o.watched() {
 		if t.Question != question || t.ByHand && t.takesBack() || v.Standby && t.takesBack() {
@@ -252,7 +252,7 @@ func (o *Output) WantsAgain(question string, v View) *Order {
 		case t.Kind == Restore && over && t.Stage == Due && !o.overtaken(t) && o.forbids(t, v) == "" && v.Lock(t) == Lock{}:
 			return t.Order
 		case t.takesBack(), o.Once && t.Stage != Due, o.overtaken(t):
-		case kind == Mismatched:
+		case kind == Mismatched, t.putsBack() && kind == Missed && over:
 			return t.Order
 		}
 		break

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
+
+var errOlderHost = errors.New("nothing was deleted, since the host would go by what an earlier run has shown it, which the archive may have lost. It runs version 7: switch it to this release first")
 
 // Pruned is what became of one authority's outcomes on a host.
 type Pruned struct {
@@ -74,6 +77,13 @@ func (p pruner) prune(ctx context.Context) (*qmeshv1.PruneResponse, error) {
 	last, err := p.show(ctx, nil, true)
 	if err != nil {
 		return nil, err
+	}
+	held, err := p.host.firstHeld(ctx, p.authority, 1)
+	if err != nil {
+		return nil, err
+	}
+	if held != nil && held.GetSlot() < last.GetShownBelow() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errOlderHost)
 	}
 	err = p.series[prefix(p.authority)].each(last.GetShownBelow(), endOfTime, func(paths []string) (bool, error) {
 		old, all, err := p.oldOutcomes(paths)
