@@ -1157,6 +1157,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IO10](IO10-staging-passed-a-breaker-that-is-not-shed.md) | Staging passed a breaker that would no longer be shed | fixed |
 | [IO11](IO11-order-runs-down-beside-old-gateways.md) | An order ran down to nothing beside gateways of version 6 | fixed |
 | [IR1](IR1-restart-reorders-waiting-proposals.md) | A restart saved waiting proposals in another order | fixed |
+| [IR2](IR2-voters-ruled-out-a-pruned-tally.md) | Voters signed that a pruned tally had never been saved | fixed |
 | [IR3](IR3-messages-keep-crossing-an-avoided-host.md) | Messages kept crossing an avoided host | fixed |
 | [IR4](IR4-dead-voter-reads-well-beside-a-restarting-host.md) | A dead voter read as well beside a host that kept restarting | fixed |
 | [IR5](IR5-spare-counts-a-voter-that-keeps-crashing.md) | The spare counted a voter that kept crashing | fixed |
@@ -1219,6 +1220,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN6](LN6-screen-keeps-a-state-that-has-ended.md) | The screen kept three states that were false or had ended | fixed |
 | [LN11](LN11-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
 | [LN12](LN12-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
+| [LN13](LN13-edit-forgets-a-persons-close.md) | An edit of a breaker's points forgot that a person had closed it | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
 | [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |
@@ -1229,6 +1231,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LO8](LO8-leaving-a-branch-gave-rights-back.md) | Leaving a branch gave back a right and a credential | fixed |
 | [LO9](LO9-lost-file-was-written-again-without-its-tallies.md) | A lost file was written again without its tallies | fixed |
 | [LO10](LO10-lists-began-at-a-returning-standbys-round.md) | Lists and new archives began at a returning standby's round | fixed |
+| [LT1](LT1-staged-prune-deletes-what-the-archive-has-lost.md) | The staged `prune` had a host of version 7 delete what the archive had lost | fixed |
+| [LT3](LT3-archive-is-called-incomplete-without-a-manifest.md) | A whole archive is called incomplete if a manifest in between is left out | open |
+| [LW1](LW1-reserve-stays-closed-after-a-dead-line.md) | A reserve stayed closed after a dead line | fixed |
+| [LW2](LW2-unwatched-close-counts-as-after-the-order.md) | A close that nobody saw was said to have come after the order | fixed |
+| [LW3](LW3-crash-at-a-trip-sheds-one-too-many.md) | A gateway that crashes at a trip makes the order shed one feeder too many | open |
+| [LW4](LW4-ended-marks-of-a-renamed-feeder-come-back.md) | A renamed feeder's ended marks came back at a blank desk | fixed |
+| [LW5](LW5-sound-close-is-called-a-trip.md) | A sound close was called a trip by protection | fixed |
 | [OP1](OP1-order-is-forgotten-beyond-its-copies.md) | The order of proposals is forgotten where no copy of it is left | open |
 | [RV1](RV1-close-vote-is-never-won.md) | A close vote beside a silent agent could never be won | fixed |
 | [RV5](RV5-closers-start-among-open-rounds.md) | Busy hosts with punctual timers start closers among open rounds | open |

@@ -223,7 +223,7 @@ func (b *Board) End(s Standing) {
 }
 
 // Inherit takes over the marks of the feeders that a table has since renamed, or moved here from the authority of another board.
-// That may be this one. It reports whether there was any. Each gets the lowest slot that stands, so that the next word ends it.
+// That may be this one. It reports whether there was any. Another's gets the lowest slot that stands, so that the next word ends it.
 func (b *Board) Inherit(t *Table, other *Board) (changed bool) {
 	for into, from := range map[*entries[int]]entries[int]{&b.Opened: other.Opened, &b.Spared: other.Spared} {
 		for was, e := range from {
@@ -231,8 +231,13 @@ func (b *Board) Inherit(t *Table, other *Board) (changed bool) {
 				continue
 			}
 			at := t.Successor(was)
-			if here := (*into)[at]; t.Lists(at) && !here.stands() && e.Set.At.After(here.Ended.At) {
-				into.raise(at, Mark{here.Ended.Slot + 1, e.Set.At}, Mark{})
+			here := (*into)[at]
+			set, isLater := Mark{here.Ended.Slot + 1, e.Set.At}, e.Set.At.After(here.Ended.At)
+			if b == other { // A mark that was adopted from gateways has only its slot.
+				set, isLater = e.Set, e.Set.Slot > here.Ended.Slot
+			}
+			if t.Lists(at) && !here.stands() && isLater {
+				into.raise(at, set, Mark{})
 				changed = true
 			}
 		}
