@@ -1184,17 +1184,29 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [KN6](KN6-crews-opening-counts-as-shed-after-a-crash.md) | A crew's opening counted as shed after a gateway's crash | fixed |
 | [KN7](KN7-spare-counts-a-voter-that-died-while-cut-off.md) | The spare counted a voter that had died while it was cut off | fixed |
 | [KN8](KN8-incident-clears-a-host-on-an-old-roll-call.md) | `incident` cleared a host on an old roll call | fixed |
+| [KN9](KN9-mesh-stays-down-after-an-attack.md) | The mesh stays down after an attack on slow hosts has ended | open |
 | [KN10](KN10-damaged-host-gives-its-gateway-no-order.md) | A host that waited for a dead neighbour gave its gateway no order | fixed |
 | [KN11](KN11-slewed-clock-hides-steps.md) | A clock that was slewed hid steps from a desk, and a resume from a gateway | fixed |
+| [KN12](KN12-conviction-fails-a-round.md) | A conviction in mid-round fails a round that needs the culprit | open |
 | [KN13](KN13-fence-stops-large-motions-on-a-detour.md) | One dead relay stopped large motions in a large mesh | fixed |
 | [KN13b](KN13b-fence-slows-closers-and-floods.md) | The fence slows large motions that no tree carries | open |
+| [KN14](KN14-exhausters-cost-honest-hosts-their-say.md) | A few hosts that exhaust their neighbours cost honest hosts their say | open |
+| [KN15](KN15-resting-spur-is-checked-late.md) | A falsified log on a resting spur shows after a minute, and colluders can thin out far answers | open |
 | [KN16](KN16-relay-that-drops-only-replies-is-never-confirmed.md) | A relay that drops only replies is never confirmed | open |
 | [KN17](KN17-one-dead-proposer-ends-the-repeats.md) | One dead proposer ended the repeats of a shed | fixed |
+| [KN18](KN18-hosts-behind-a-liar-switch-early.md) | Hosts behind a liar switch early, and a stalled playbook can leave a host as it was | open |
+| [KN19](KN19-single-hosts-lack-proofs.md) | At 3,000 hosts, single hosts still lacked proofs at the end of a run | open |
 | [KN20](KN20-voters-never-told-of-saved-rounds.md) | A busy voter was not told of the last rounds of a run | fixed |
+| [KN21](KN21-round-is-saved-long-after-its-voters-are-back.md) | A round was saved 95 s after its last voter was back | open |
+| [KN22](KN22-relay-that-never-signs-passes-its-credit.md) | A relay that never signs passes its credit | open |
 | [KN23](KN23-freshly-dated-id-is-refused.md) | An id that was dated as its host started was refused at every try | fixed |
+| [KN24](KN24-late-tallies-and-slots-in-rough-runs.md) | Tallies, slots and first rounds were late in rough runs | open |
 | [KN25](KN25-demo-makes-up-late.md) | The dispatch demo sometimes made up for its stuck breaker after 13 s | fixed |
+| [KN26](KN26-thief-passes-the-limit-of-voters-without-a-count.md) | A thief passes a dispatcher's limit if most voters have lost their count | open |
 | [KN27](KN27-forced-handover-with-a-rotated-cheat-saves-nothing.md) | A forced handover that seated a rotated cheat was published, and saved no round | fixed |
 | [KN28](KN28-way-back-with-counters-restores-nothing.md) | After a way back with counters in the table, nothing was restored | fixed |
+| [KN29](KN29-plan-misjudges-links-of-a-mixed-mesh.md) | `plan` misjudges half of a mixed mesh's links | open |
+| [KN30](KN30-floods-push-traffic-out-of-a-log.md) | Floods still push other traffic out of a host's log | open |
 | [LC1](LC1-decisions-omitted-the-rounds-before-a-standbys.md) | `decisions` omitted the rounds before a cut-off standby's | fixed |
 | [LC2](LC2-archive-passed-a-pruned-tally-as-empty.md) | `archive` passed a pruned tally's slot as empty | fixed |
 | [LC3](LC3-archive-called-a-left-branchs-slots-empty.md) | `archive` called a left branch's slots empty | fixed |
@@ -1218,6 +1230,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN4](LN4-clock-cuts-a-stage-short.md) | A wrong clock cut the pause between two stages short | fixed |
 | [LN5](LN5-orders-fail-after-clocks-go-back.md) | New orders were passed over or held after all clocks went back | fixed |
 | [LN6](LN6-screen-keeps-a-state-that-has-ended.md) | The screen kept three states that were false or had ended | fixed |
+| [LN9](LN9-rotation-beside-version-7-opens-one-too-many.md) | Beside a gateway of version 7, a rotation opens a feeder for one that cannot close | open |
+| [LN10](LN10-late-opening-is-blamed-on-protection.md) | An opening long after a close was blamed on protection | fixed |
 | [LN11](LN11-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
 | [LN12](LN12-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
 | [LN13](LN13-edit-forgets-a-persons-close.md) | An edit of a breaker's points forgot that a person had closed it | fixed |
@@ -1232,13 +1246,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LO9](LO9-lost-file-was-written-again-without-its-tallies.md) | A lost file was written again without its tallies | fixed |
 | [LO10](LO10-lists-began-at-a-returning-standbys-round.md) | Lists and new archives began at a returning standby's round | fixed |
 | [LT1](LT1-staged-prune-deletes-what-the-archive-has-lost.md) | The staged `prune` had a host of version 7 delete what the archive had lost | fixed |
+| [LT2](LT2-harmless-revocation-is-refused-in-a-waiting-handover.md) | A harmless revocation was refused while a handover waited | fixed |
 | [LT3](LT3-archive-is-called-incomplete-without-a-manifest.md) | A whole archive is called incomplete if a manifest in between is left out | open |
+| [LT4](LT4-half-a-round-trip-is-halved-again.md) | A delay under "one way = RTT/2" was halved | fixed |
 | [LW1](LW1-reserve-stays-closed-after-a-dead-line.md) | A reserve stayed closed after a dead line | fixed |
 | [LW2](LW2-unwatched-close-counts-as-after-the-order.md) | A close that nobody saw was said to have come after the order | fixed |
 | [LW3](LW3-crash-at-a-trip-sheds-one-too-many.md) | A gateway that crashes at a trip makes the order shed one feeder too many | open |
 | [LW4](LW4-ended-marks-of-a-renamed-feeder-come-back.md) | A renamed feeder's ended marks came back at a blank desk | fixed |
 | [LW5](LW5-sound-close-is-called-a-trip.md) | A sound close was called a trip by protection | fixed |
 | [OP1](OP1-order-is-forgotten-beyond-its-copies.md) | The order of proposals is forgotten where no copy of it is left | open |
+| [OP2](OP2-order-of-named-slots-is-lost-with-a-disk.md) | The order of named slots was lost with a disk | fixed |
 | [RV1](RV1-close-vote-is-never-won.md) | A close vote beside a silent agent could never be won | fixed |
 | [RV5](RV5-closers-start-among-open-rounds.md) | Busy hosts with punctual timers start closers among open rounds | open |
 | [RV20](RV20-second-resume-ends-a-new-order.md) | A second resume ended the order that had followed the first | fixed |

@@ -97,14 +97,15 @@ func StoppedBy(was, draft *manifest.Body, c Condition) (names []string) {
 			part := n.parts(n.numbers(each.Down)...)
 			return func(id int) bool { return !body.Authorities[id].Retired && n.bestOutlook(id, part).Opener != "" }
 		}
-		before, after, stuck := decides(was), decides(draft), CannotHandOver(was, draft, each)
-		hadQuorum := quorumsUnder(was, each)
+		before, after := decides(was), decides(draft)
+		hadQuorum, hasQuorum := quorumsUnder(was, each), quorumsUnder(draft, each)
 		for id, a := range was.Authorities {
 			goesOn := before(id)
 			if outgoing := each.Outgoing[a.Name]; len(outgoing) > 0 {
 				goesOn = hadQuorum(outgoing[0], id)
 			}
-			stopped[id] = stopped[id] || before(id) && !after(id) || goesOn && slices.Contains(stuck, a.Name)
+			deprived := slices.ContainsFunc(each.toHandOver(was, draft, id), func(term *manifest.Body) bool { return hadQuorum(term, id) && !hasQuorum(term, id) })
+			stopped[id] = stopped[id] || before(id) && !after(id) || goesOn && deprived
 		}
 	}
 	for id, a := range was.Authorities {

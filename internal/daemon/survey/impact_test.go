@@ -60,3 +60,12 @@ func TestRevocationThatLeavesTheVotersInOfficeNoQuorumStopsTheVoting(t *testing.
 		t.Errorf("it stops %q", stopped)
 	}
 }
+
+func TestRevocationThatCostsNoElectorateItsQuorumStopsNothingWhileAHandoverWaits(t *testing.T) {
+	const ring = "a-b b-c c-d d-e e-f f-g g-h h-a a-c a-e a-g"
+	old, waiting := withVoters(ring, 5), withVoters(ring, 8)
+	c := Condition{Down: []string{"f", "g", "h"}, Outgoing: map[string][]*manifest.Body{"main": {&old.Body}}}
+	if stopped := StoppedBy(&waiting.Body, revoking(waiting, "h"), c); len(stopped) > 0 {
+		t.Errorf("it stops %q", stopped)
+	}
+}

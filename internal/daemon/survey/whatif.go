@@ -61,16 +61,23 @@ func WhatIf(body *manifest.Body, c Condition, stopped []int) Outage {
 func CannotHandOver(was, draft *manifest.Body, c Condition) (names []string) {
 	hasQuorum := quorumsUnder(draft, c)
 	for id, old := range was.Authorities {
-		a, outgoing := draft.Authorities[id], c.Outgoing[old.Name]
-		if a.Term == draft.Number {
-			outgoing = append(slices.Clip(outgoing), was)
-		}
-		forced := a.ForcedFrom != 0 && a.Term == draft.Number
-		if !old.Retired && !a.Retired && !forced && slices.ContainsFunc(outgoing, func(term *manifest.Body) bool { return !hasQuorum(term, id) }) {
+		if slices.ContainsFunc(c.toHandOver(was, draft, id), func(term *manifest.Body) bool { return !hasQuorum(term, id) }) {
 			names = append(names, old.Name)
 		}
 	}
 	return names
+}
+
+// toHandOver returns the manifests of an authority's terms that must hand over before a draft's can vote.
+func (c Condition) toHandOver(was, draft *manifest.Body, id int) []*manifest.Body {
+	old, a := was.Authorities[id], draft.Authorities[id]
+	switch isNew := a.Term == draft.Number; {
+	case old.Retired, a.Retired, isNew && a.ForcedFrom != 0:
+		return nil
+	case isNew:
+		return append(slices.Clip(c.Outgoing[old.Name]), was)
+	}
+	return c.Outgoing[old.Name]
 }
 
 // quorumsUnder returns whether a quorum is left of the electorate that a term's manifest gave an authority, in the mesh of a later one.

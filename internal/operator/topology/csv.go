@@ -156,15 +156,19 @@ func (c columns) addRow(row sheet.Row, d *draft) error {
 	return errors.Join(d.addNode(a, ""), d.addNode(b, ""))
 }
 
-// roundTrip and oneWay match what a heading's brackets say of a delay, beside its unit.
+// These match what a heading's brackets say of a delay, beside its unit.
 var (
 	roundTrip = regexp.MustCompile(`(?i)[\s,;]*\b(round[\s_-]*trip|rtt|rtd|(two|2)[\s_-]*way|both ways|ping)\b( time)?[\s,;]*`)
+	halved    = regexp.MustCompile(`(?i)half|[/÷]\s*2|0?[.,]5`)
 	oneWay    = regexp.MustCompile(`(?i)[\s,;]*\b(one|1)[\s_-]*way\b[\s,;]*`)
 )
 
 func (l *Link) setDelay(text string, heading sheet.Heading) (err error) {
 	if text == "" {
 		return nil
+	}
+	if roundTrip.MatchString(heading.Unit) && (oneWay.MatchString(heading.Unit) || halved.MatchString(heading.Unit)) {
+		return fmt.Errorf("the heading %q could mean a round trip or one way: name only one", heading.Text)
 	}
 	unit := strings.Trim(oneWay.ReplaceAllString(roundTrip.ReplaceAllString(heading.Unit, ""), ""), "()[] ")
 	l.Delay, err = sheet.ReadTime(text, unit)

@@ -68,6 +68,8 @@ func TestBadFilesAreRefusedByCauseAndPlace(t *testing.T) {
 		{"m.csv", "", "m.csv: no links"},
 		{"m.csv", "title\na,b\n1,2\n3\n", "line 4: a link needs two ends"},
 		{"m.csv", "a,b,delay\n1,2,5\n", `line 2: delay "5"`},
+		{"m.csv", "a,b,delay (one way = RTT/2)\n1,2,200 ms\n", "name only one"},
+		{"m.csv", "a,b,delay (half the round trip)\n1,2,200 ms\n", "name only one"},
 		{"m.csv", "a,b,Rate (bit/s)\n1,2,64.000\n", "thousands separator"},
 		{"m.csv", "a,b,rate\n1,2,100MB\n", `line 2: rate "100MB"`},
 		{"m.csv", "a,b\n1,Z\xfcrich\n", "line 2: node name \"Z\ufffdrich\" is not valid UTF-8"},
