@@ -2,11 +2,11 @@
 
 State: partly fixed
 
-Known issue (Sending messages): If its receiver moves, an acknowledged message can become a gap when its sender's disk is restored, lost before the move, or lost with over 64 KiB waiting. Keep each until its final receipt.
+Known issue (Sending messages): If its receiver moves, an acknowledged message can become a gap when its sender's disk was lost or restored before the move, or a later message overtakes it. Keep each until its final receipt.
 
 **The fix of the loss.** At the move, the sender's host deposits a signed backup of the pair's outbox with the old host (`mailbox/deposit.go`). That gives it back on each new channel, and erases it once the receiver has confirmed or all has expired.
 A sender's host on a new disk restores it as any backup, so the messages come with `may_repeat` and `may_be_late`, and overtake nothing. The old host cannot alter it, and is given only payloads that it has had.
-Without it, `TestAcknowledgedMessagesOfAMovedReceiverOutliveTheirSendersDisk` fails. It costs one signature, one sync and up to 128 KiB for each pair at a move, and nothing otherwise. Version 5 deletes the row.
+Without it, `TestAcknowledgedMessagesOfAMovedReceiverOutliveTheirSendersDisk` fails. It costs one signature and one sync for each part at a move, and nothing otherwise. Version 5 deletes the row.
 
 Our first form kept the order of lives that the neighbours had named. Two lost disks could then put "open" after "close": `TestDepositOvertakesNothingThatAnotherLostDiskHasSent`. The deposit now brings its own list.
 
@@ -17,11 +17,21 @@ A model-run test on real hosts found that a deposit from before a second move br
 
 That gap also ended the earlier messages that the new host held, if the old one called them confirmed. A repeat of a consumed message so became `undeliverable`, in 1 of 5,000 schedules with many moves. `TestGapForWhatWasDroppedEndsNoMessageThatTheNewHostHolds` shows the fix.
 
+**Over 64 KiB waiting.** The other payloads follow in signed parts of about 256 KiB, and fill the runs that the first part lists (`mailbox/redeem.go`). The lane waits up to 3 s for each, since a receiver's host waits for only 1,024 missing runs. `TestDepositBringsBackALargeBacklog` has 4,000.
+The old host now stores up to 64 MiB of deposits in place of 8, and each is sent back whole on a new channel. Further parts leave half of the channel to messages. Version 7 deletes their rows, and returns a first part of up to 128 KiB.
+
+**A disk that is restored after the move.** The outbox takes the numbers beyond its own. They go behind its older runs, and ahead of new ones that have not left: `TestDepositJoinsWhatARestoredDiskHasAndGoesAheadOfNewMessages`.
+If a new one has left, the deposit is passed over, so that the gap still comes first: `TestDepositGoesBehindNoMessageThatHasLeft`.
+
 **What remains.** The message is still a gap in these cases:
 
-- The sender's disk was lost before the move, which `publish` refuses unless it is forced. Or the old host was out of reach at the move. Only a signature on every run would help, and eight bytes in each broke two limits on cost.
-- Its payload is not among the pair's first 64 KiB, or the sender's host has a new key, or the sender has moved too, or the receiver has moved on from a host that is down.
-- The sender's host is on a backup that knows one of the sessions, or has a new message of the pair on its way when the deposit comes. Merging the two in order was not built.
+- The sender's disk was lost or restored before the move. `publish` refuses the first unless it is forced. Or the old host was out of reach at the move, or until the new host had given up.
+- The sender's host has a new key, or the sender has moved too, or the receiver has moved on from a host that is down.
+- A later message of the pair has left before the deposit comes. Or one waits there from before another restart, or its agent has repeated only the start of a session.
+- The list of waiting runs is over 2 MiB, or the old host's room for deposits is full.
+
+Two designs for the first case were weighed, and neither was built. The old host could hand its copies on, marked as unproved. But a stolen former host could then put words in a sender's mouth, for every program that does not know the mark.
+Or a counterfoil could cover a hash of the payloads. That is safe and is left to try. It hashes every message on both hosts, and changes the stored rows. Eight more bytes in each run have broken two limits on cost before.
 
 If the old host is silent for 3 s, that gap can come behind a later message, which has `after_start`.
 

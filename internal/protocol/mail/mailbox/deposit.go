@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
@@ -14,14 +13,21 @@ import (
 // new host has them, the sender's disk would be the only one. So the sender's host deposits a signed backup of the pair's outbox
 // with the old host, which gives it back on each new channel. It is restored as any backup is, and so overtakes nothing.
 
-const purposeDeposit = keys.Purpose("mail deposit")
+const purposeDeposit, purposePart = keys.Purpose("mail deposit"), keys.Purpose("mail deposit part")
 
-// A deposit has the payloads that fit in depositPayloads, and lists the other runs. A host keeps maxDeposits bytes in all.
-const depositPayloads, maxDeposit, maxDeposits = 64 << 10, 128 << 10, 8 << 20
+const (
+	// A deposit's first part lists all runs, with the payloads that fit in firstPayloads, so a thin line soon has it.
+	// The others follow in parts that each end with the run which fills partPayloads.
+	firstPayloads, partPayloads = 64 << 10, 256 << 10
+	maxPart                     = 2 << 20
+	// A host keeps so many bytes of first parts, and of further ones. Those are copies of what its inbox held.
+	maxFirstParts, maxFurtherParts = 16 << 20, 48 << 20
+)
 
-// deposit is one that this host keeps.
+// deposit is a part of one.
 type deposit struct {
 	pair
+	part   byte
 	signed []byte
 	// until is the last of its expiries.
 	until time.Duration
@@ -57,30 +63,70 @@ func (m *Mailbox) sendDeposit(lane *outLane) {
 		s.put(w)
 		w.Bytes(s.encode())
 	})
-	left := depositPayloads
+	left := firstPayloads
+	var further []*outRun
 	wire.PutList(&w, runs, func(w *wire.Writer, r *outRun) {
-		e := m.entry(r.stream.Stream, &r.run)
-		if e.Start = 0; hasHad(r) && len(r.payloads.data) <= left {
-			e.Payloads, left = r.payloads.data, left-len(r.payloads.data)
+		var payloads []byte
+		if hasHad(r) && len(r.payloads.data) <= left {
+			payloads, left = r.payloads.data, left-len(r.payloads.data)
+		} else if hasHad(r) {
+			further = append(further, r)
 		}
-		w.Bytes(e.Encode())
+		m.putDeposited(w, r, payloads)
 	})
-	signature := m.env.Signer.Sign(m.depositDigest(lane.pair, w))
-	lane.peer.sayDeposit(kindDeposit, deposit{lane.pair, append(signature[:], w...), latest})
+	d := deposit{pair: lane.pair, until: latest}
+	if !m.sendPart(lane.peer, d, w) {
+		return
+	}
+	for d.part++; len(further) > 0 && d.part != 0; d.part++ {
+		for w = nil; len(further) > 0 && len(w) < partPayloads; further = further[1:] {
+			m.putDeposited(&w, further[0], further[0].payloads.data)
+		}
+		m.sendPart(lane.peer, d, w)
+	}
 }
 
-func (m *Mailbox) depositDigest(agents pair, body []byte) keys.Hash {
-	return keys.Digest(m.env.Manifest().NetworkID(), 0, purposeDeposit, append(agents.row(), body...))
+func (m *Mailbox) putDeposited(w *wire.Writer, r *outRun, payloads []byte) {
+	e := m.entry(r.stream.Stream, &r.run)
+	e.Start, e.Payloads = 0, payloads
+	w.Bytes(e.Encode())
+}
+
+// sendPart reports false if it is too large.
+func (m *Mailbox) sendPart(to *peer, d deposit, body []byte) bool {
+	signature := m.env.Signer.Sign(m.depositDigest(d, body))
+	if d.signed = append(signature[:], body...); len(d.signed) > maxPart {
+		return false
+	}
+	to.sayDeposit(kindDeposit, d)
+	return true
+}
+
+func (m *Mailbox) depositDigest(d deposit, body []byte) keys.Hash {
+	purpose := purposeDeposit
+	if d.part > 0 {
+		purpose = purposePart
+	}
+	return keys.Digest(m.env.Manifest().NetworkID(), 0, purpose, append(d.pair.row(), body...))
+}
+
+func (d deposit) row() []byte {
+	if d.part == 0 {
+		return d.pair.row()
+	}
+	return append(d.pair.row(), d.part)
 }
 
 func (p pair) row() []byte { return Stream{From: p.From, To: p.To}.row() }
 
-// sayDeposit queues one, which the channel takes in pieces.
+// sayDeposit queues one, which the channel takes in pieces. A first part goes ahead of the further ones that have not begun.
 func (p *peer) sayDeposit(kind recordKind, d deposit) {
-	if len(d.signed) <= maxDeposit {
-		p.deposits = append(p.deposits, outDeposit{kind, d})
-		p.channel.Wake()
+	at := len(p.deposits)
+	for d.part == 0 && at > 1 && p.deposits[at-1].part > 0 {
+		at--
 	}
+	p.deposits = slices.Insert(p.deposits, at, outDeposit{kind, d})
+	p.channel.Wake()
 }
 
 // outDeposit is what is left to send of one.
@@ -89,13 +135,18 @@ type outDeposit struct {
 	deposit
 }
 
+// fillDeposits leaves half of a segment to the messages that wait, unless a first part is due.
 func (p *peer) fillDeposits(w *wire.Writer, size int) {
+	if len(p.deposits) > 0 && p.deposits[0].part > 0 && slices.ContainsFunc(p.turns, (*outLane).hasMore) {
+		size /= 2
+	}
 	for len(p.deposits) > 0 && len(*w) < size {
 		d := &p.deposits[0]
 		piece := d.signed[:min(len(d.signed), max(size-len(*w), leastPiece))]
 		d.signed = d.signed[len(piece):]
 		putRecord(w, d.kind, func(w *wire.Writer) {
 			d.put(w)
+			w.Byte(d.part)
 			rows.PutMillis(w, d.until-p.m.env.Now())
 			w.Bool(len(d.signed) == 0)
 			w.Raw(piece)
@@ -108,12 +159,12 @@ func (p *peer) fillDeposits(w *wire.Writer, size int) {
 
 // receiveDeposit takes a piece, and gives the whole to take.
 func (p *peer) receiveDeposit(r *wire.Reader, take func(deposit)) {
-	agents, left, last := readPair(r), min(rows.ReadMillis(r), MaxExpiry), r.Bool()
-	if p.deposited = append(p.deposited, r.Rest()...); len(p.deposited) > maxDeposit {
+	agents, part, left, last := readPair(r), r.Byte(), min(rows.ReadMillis(r), MaxExpiry), r.Bool()
+	if p.deposited = append(p.deposited, r.Rest()...); len(p.deposited) > maxPart {
 		r.Fail("a deposit is too large")
 	}
 	if r.Err() == nil && last {
-		d := deposit{agents, p.deposited, p.m.env.Now() + left}
+		d := deposit{agents, part, p.deposited, p.m.env.Now() + left}
 		if p.deposited = nil; len(d.signed) > len(keys.Signature{}) && p.mayCheck() {
 			take(d)
 		}
@@ -122,15 +173,12 @@ func (p *peer) receiveDeposit(r *wire.Reader, take func(deposit)) {
 
 // keepDeposit may come before the manifest that moves the receiver.
 func (p *peer) keepDeposit(d deposit) {
-	m, held := p.m, len(d.signed)
+	m := p.m
 	if m.in.lanes[d.pair] == nil || m.peerOf(d.From) != p || m.env.Disk.Err() != nil {
 		return
 	}
-	m.dropDeposits(func(other deposit) bool { return other.pair == d.pair })
-	for _, other := range m.in.deposits {
-		held += len(other.signed)
-	}
-	if held > maxDeposits {
+	m.dropDeposits(func(other deposit) bool { return other.pair == d.pair && (d.part == 0 || other.part == d.part) })
+	if !m.hasRoomForDeposit(d) {
 		return
 	}
 	var w wire.Writer
@@ -141,8 +189,24 @@ func (p *peer) keepDeposit(d deposit) {
 	m.sweepDeposits()
 }
 
+// hasRoomForDeposit lets no pair's further parts crowd out another's first.
+func (m *Mailbox) hasRoomForDeposit(d deposit) bool {
+	first, further := maxFirstParts, maxFurtherParts
+	for _, held := range append(slices.Clip(m.in.deposits), d) {
+		if held.part == 0 {
+			first -= len(held.signed)
+		} else {
+			further -= max(len(held.signed), firstPayloads)
+		}
+	}
+	return first >= 0 && further >= 0
+}
+
 func (m *Mailbox) restoreDeposit(key, r *wire.Reader) bool {
 	d := deposit{pair: readStream(key).pair(), until: m.readUntil(r)}
+	if key.Left() > 0 {
+		d.part = key.Byte()
+	}
 	if d.signed = r.Rest(); key.Finish() != nil || r.Finish() != nil {
 		return false
 	}
@@ -176,59 +240,4 @@ func (p *peer) returnDeposits() {
 			p.sayDeposit(kindReturned, d)
 		}
 	}
-}
-
-// redeem takes a deposit under this host's present key. A replaced one may be a thief's.
-func (m *Mailbox) redeem(d deposit) {
-	var signature keys.Signature
-	body := d.signed[copy(signature[:], d.signed):]
-	if m.env.Manifest().Suite.Verify(m.env.Signer.Public(), m.depositDigest(d.pair, body), signature) {
-		m.restoreLane(d.pair, wire.NewReader(body))
-	}
-}
-
-// restoreLane does so only for an outbox that knows none of the streams, and has nothing else of the pair on its way.
-// Nothing would give the two their order.
-func (m *Mailbox) restoreLane(agents pair, r *wire.Reader) {
-	type streamRow struct {
-		Stream
-		sent []byte
-	}
-	if r.Uint() < m.env.Chain.AgentSince(agents.To) { // The receiver has moved again, away from the host that knows what it has confirmed.
-		return
-	}
-	expires, earlier := rows.ReadDate(r), rows.ReadTags(r)
-	streams := wire.List(r, r.Left(), func(r *wire.Reader) streamRow { return streamRow{readStream(r), r.Bytes(maxDeposit)} })
-	entries := wire.List(r, r.Left(), func(r *wire.Reader) rows.Entry { return rows.ReadEntry(wire.NewReader(r.Bytes(maxDeposit))) })
-	known := slices.ContainsFunc(streams, func(s streamRow) bool { return m.out.streams[s.Stream] != nil })
-	if lane := m.out.lanes[agents]; r.Finish() != nil || known || lane != nil && lane.held.Runs > 0 || m.env.Until(expires) == 0 || m.env.Disk.Err() != nil {
-		return
-	}
-	var tags []uint32
-	for _, e := range entries {
-		tags = append(tags, mark.LifeTags(e.Life)...)
-	}
-	if !m.lives.Adopt(earlier, tags) {
-		return
-	}
-	m.lives.Use()
-	for _, s := range streams {
-		m.restoreOutStream(wire.NewReader(s.row()), wire.NewReader(s.sent))
-	}
-	for _, e := range entries {
-		stored := m.runOf(&e)
-		stored.lost = stored.blank > 0
-		m.own(&stored)
-		m.restoreOutRun(&e, stored)
-	}
-	for _, row := range streams {
-		s := m.outStream(row.Stream)
-		m.saveOut(s)
-		for _, r := range s.runs {
-			r.synced, r.held = false, 0
-			m.saveRun(r, true)
-		}
-	}
-	m.outLane(agents).rewind()
-	m.awaitTime()
 }

@@ -2,6 +2,8 @@ package mailbox_test
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // depositAtC has messages in two alternating sessions acknowledged at c, and moves their receiver to b, which is down.
@@ -36,8 +39,9 @@ func wantNoPayloads(t *testing.T, h *sim.Host) {
 }
 
 func TestAcknowledgedMessagesOfAMovedReceiverOutliveTheirSendersDisk(t *testing.T) {
+	large := strings.Repeat("x", 100<<10)
 	for _, repeated := range []bool{false, true} {
-		mesh, a, c, k := depositAtC(t, long, "one", "two", strings.Repeat("x", 100<<10), "four")
+		mesh, a, c, k := depositAtC(t, long, "one", "two", large, "four")
 		restart(a, sim.NewDisk())
 		if mesh.Run(2 * time.Second); repeated {
 			mustPost(t, a, toHere(1), 1, "one")
@@ -46,9 +50,84 @@ func TestAcknowledgedMessagesOfAMovedReceiverOutliveTheirSendersDisk(t *testing.
 		mustPost(t, a, toHere(3), 1, "five")
 		k.host.Start()
 		k.pollFor(mesh, 30*time.Second)
-		k.wantMarks(t, "^~one", "~two", "gap?", "~four", "^five")
+		k.wantMarks(t, "^~one", "~two", "~"+large, "~four", "^five")
 		wantNoPayloads(t, c)
 	}
+}
+
+// They are more than a receiver's host waits for, and their list alone is over 128 KiB.
+func TestDepositBringsBackALargeBacklog(t *testing.T) {
+	tooltest.Slow(t)
+	var texts []string
+	for n := range 4000 {
+		texts = append(texts, fmt.Sprintf("%600d", n))
+	}
+	for _, keeperRestarts := range []bool{false, true} {
+		mesh, a, c, k := depositAtC(t, long, texts...)
+		if mesh.Run(5 * time.Second); keeperRestarts {
+			restart(c, nil)
+		}
+		restart(a, sim.NewDisk())
+		k.host.Start()
+		k.pollFor(mesh, time.Minute)
+		if !slices.Equal(k.texts, texts) {
+			t.Errorf("the agent got %d of %d, with a gap at %d", len(k.texts), len(texts), slices.Index(k.story, "gap"))
+		}
+		wantNoPayloads(t, c)
+	}
+}
+
+func TestDepositJoinsWhatARestoredDiskHasAndGoesAheadOfNewMessages(t *testing.T) {
+	tooltest.Slow(t)
+	for _, disk := range []string{"new", "with the first consumed", "with the first waiting"} {
+		for _, then := range []string{"nothing", "a new message", "that and a restart"} {
+			t.Run(disk+", "+then, func(t *testing.T) {
+				mesh := newTriangle()
+				a, c, backup := mesh.Host("a"), mesh.Host("c"), sim.NewDisk()
+				k, want := &keeper{host: c}, []string{"hello", "one", "two", "three"}
+				mustPost(t, a, toHere(1), 1, "hello")
+				if mesh.Run(time.Second); disk == "with the first waiting" {
+					backup = a.Disk.Copy()
+				}
+				if k.pollFor(mesh, 2*time.Second); disk == "with the first consumed" {
+					backup = a.Disk.Copy()
+				}
+				mustPost(t, a, toHere(1), 2, "one")
+				mustPost(t, a, toHere(2), 1, "two")
+				mustPost(t, a, toHere(1), 3, "three")
+				mesh.Run(3 * time.Second)
+				k.host = mesh.Host("b")
+				k.host.Crash()
+				move(t, mesh, here, k.host)
+				c.Crash()
+				if restart(a, backup); then != "nothing" {
+					mustPost(t, a, toHere(3), 1, "four")
+					want = append(want, "four")
+				}
+				mesh.Run(2 * time.Second)
+				c.Start()
+				if mesh.Run(5 * time.Second); then == "that and a restart" {
+					restart(a, nil)
+				}
+				k.host.Start()
+				k.pollFor(mesh, 30*time.Second)
+				k.wantTexts(t, want...)
+				wantNoPayloads(t, c)
+			})
+		}
+	}
+}
+
+func TestDepositGoesBehindNoMessageThatHasLeft(t *testing.T) {
+	mesh, a, c, k := depositAtC(t, long, "open")
+	c.Crash()
+	restart(a, sim.NewDisk())
+	k.host.Start()
+	postUntil(t, mesh, a, toHere(3), "close", long, mailbox.Acknowledged)
+	c.Start()
+	mesh.Run(30 * time.Second)
+	k.pollFor(mesh, 30*time.Second)
+	k.want(t, "gap", "close")
 }
 
 func TestDepositRevivesNothingThatHasExpiredOrIsConsumed(t *testing.T) {

@@ -82,7 +82,7 @@ func TestMovedReceiverGetsAGapForASessionlessMessageThatARestoreTook(t *testing.
 		restoreFirst, current bool
 		want                  string
 	}{
-		"restored after the move":  {want: "gap"},
+		"restored after the move":  {want: "open?"},
 		"restored before the move": {restoreFirst: true, want: "gap"},
 		"only restarted":           {current: true, want: "open?"},
 	} {

@@ -73,6 +73,8 @@ type outLane struct {
 	syncs     int
 	// sentAhead says that a run has left since the last of those, and written that the receiver's host is owed word of that save.
 	sentAhead, written bool
+	// partsUntil, unless 0, is how long the runs that have no payloads wait for the next part of a deposit.
+	partsUntil time.Duration
 }
 
 type outStream struct {
@@ -218,7 +220,9 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	m.own(&r.run)
 	lane := s.lane
 	lane.sender.last = r
-	m.enqueue(s, r)
+	if m.enqueue(s, r); lane.partsUntil > 0 {
+		m.awaitParts(lane, lane.partsUntil, r)
+	}
 	lane.peer.noteLifetime(r.Deadline-r.takenAt, r.takenAt)
 	r.ahead = r.ahead && m.mayGoAhead(r)
 	if m.saveRun(r, !r.ahead); r.lone {

@@ -58,7 +58,7 @@ const (
 	kindAllTold
 	// From the receiver's host: the counterfoil of waiting messages that the sender's has not sent again.
 	kindOrphan
-	// From the sender's host, to one that the receiver leaves: a piece of a deposit.
+	// From the sender's host, to one that the receiver leaves: a piece of a part of a deposit.
 	kindDeposit
 	// The same on its way back.
 	kindReturned

@@ -127,6 +127,11 @@ func (m *Mailbox) restoreOutStream(key, r *wire.Reader) bool {
 	s := m.outStream(stream)
 	s.accepted, s.acknowledged, s.consumed, s.keepUntil, s.brief = row.Accepted, row.Acknowledged, row.Consumed, row.KeepUntil, row.Brief
 	s.oldest, s.life, s.restored, m.lastID = row.Oldest, row.Life, true, max(m.lastID, row.Oldest)
+	m.restoreOutcomes(s, &row)
+	return true
+}
+
+func (m *Mailbox) restoreOutcomes(s *outStream, row *rows.Sent) {
 	for _, o := range row.Outcomes {
 		state := Undeliverable
 		if o.Consumed {
@@ -134,8 +139,7 @@ func (m *Mailbox) restoreOutStream(key, r *wire.Reader) bool {
 		}
 		s.outcomes, m.lastID = append(s.outcomes, outcome{o.First, o.Last, state, row.KeepUntil, o.Place}), max(m.lastID, o.Place)
 	}
-	s.lane.charged.AddSessions(len(s.outcomes) * room.OutcomeBytes)
-	return true
+	s.lane.charged.AddSessions(len(row.Outcomes) * room.OutcomeBytes)
 }
 
 func (m *Mailbox) restoreOutRun(e *rows.Entry, stored run) bool {
