@@ -95,7 +95,7 @@ func (m *Mailbox) putDeposited(w *wire.Writer, r *outRun, payloads []byte) {
 // sendPart reports false if it is too large.
 func (m *Mailbox) sendPart(to *peer, d deposit, body []byte) bool {
 	signature := m.env.Signer.Sign(m.depositDigest(d, body))
-	if d.signed = append(signature[:], body...); len(d.signed) > maxPart {
+	if d.signed = slices.Concat(signature[:], body); len(d.signed) > maxPart {
 		return false
 	}
 	to.sayDeposit(kindDeposit, d)

@@ -202,11 +202,23 @@ func (m *Mailbox) followMoves() {
 	for _, lane := range m.in.list {
 		if since := m.env.Chain.AgentSince(lane.To); lane.since != since {
 			lane.since, lane.highest, lane.arrival, lane.returned = since, lane.head, nil, true
+			lane.forgetPresent()
 			m.doubt(lane)
 			m.dropLeftBehind(lane)
 		}
 	}
 	m.tellDropped()
+}
+
+// forgetPresent is for a receiver that has moved. A life that was heard running may be earlier than one that it meets elsewhere.
+func (l *inLane) forgetPresent() {
+	for _, s := range l.streams {
+		for _, r := range s.runs {
+			for o := range r.origins {
+				o.present = false
+			}
+		}
+	}
 }
 
 // dropLeftBehind is for a receiver that has moved. Later messages may go to it elsewhere, and only their sender's host

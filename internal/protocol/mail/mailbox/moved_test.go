@@ -411,3 +411,29 @@ func TestRepeatFromBeforeAMoveDoesNotCountAfterTheSendersReturn(t *testing.T) {
 	k.pollFor(mesh, 20*time.Second)
 	k.wantTexts(t, "close", "more")
 }
+
+// "stale" expires at c. Its gap was heard from a running life, but that was before the receiver was elsewhere.
+func TestGapFromBeforeTheReceiverWasAwayVouchesForNoOldMessage(t *testing.T) {
+	mesh := newTriangle()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	mustPost(t, a, toHere(1), 1, "open")
+	if err := post(a, toHere(2), 1, "stale", time.Second); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(3 * time.Second)
+	backup := a.Disk.Copy()
+	restart(a, sim.NewDisk())
+	mesh.Run(time.Second)
+	move(t, mesh, here, b)
+	k := &keeper{host: b}
+	mustPost(t, a, toHere(3), 1, "close")
+	mesh.Partition(c.ID)
+	k.pollFor(mesh, 5*time.Second)
+	mesh.Heal()
+	restart(a, backup)
+	move(t, mesh, here, c)
+	mesh.Run(3 * time.Second)
+	k.host = c
+	k.pollFor(mesh, 30*time.Second)
+	k.wantTexts(t, "close")
+}

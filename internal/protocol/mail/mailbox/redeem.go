@@ -92,7 +92,7 @@ func (m *Mailbox) dropKnown(b *backup) {
 	b.streams = slices.DeleteFunc(b.streams, func(s backedUp) bool { return s.Accepted <= m.acceptedOf(s.Stream) })
 	b.entries = slices.DeleteFunc(b.entries, func(e rows.Entry) bool { return e.Last <= m.acceptedOf(Stream(e.Stream)) })
 	// The outbox may have finished a stream and forgotten it, once all of that had expired.
-	if !slices.ContainsFunc(b.entries, func(e rows.Entry) bool { return m.env.Until(e.Deadline.Date) > 0 }) {
+	if !slices.ContainsFunc(b.entries, func(e rows.Entry) bool { return m.env.Until(e.Date) > 0 }) {
 		b.entries = nil
 	}
 }
