@@ -173,9 +173,10 @@ func (s *inStream) split(at int, last uint64) {
 }
 
 // mayGoLast reports whether a run that has lost its place can have one at the end of the queue. It must take no other along, and its channel must have brought what stands there.
+// If that has brought the run before, all that it has brought since may be later.
 func (s *inStream) mayGoLast(at int, on spell) bool {
 	next := slices.IndexFunc(s.runs[at+1:], func(r *inRun) bool { return !r.isGap() && !r.unplaced })
-	return next < 0 && (s.lane.last == nil || s.lane.last.heardOn == on)
+	return next < 0 && s.runs[at].heardOn != on && (s.lane.last == nil || s.lane.last.heardOn == on)
 }
 
 func (l *inLane) notePlace(r *inRun) {

@@ -640,6 +640,25 @@ func TestMessageThatHasLostItsPlaceGetsNoneBehindALaterOne(t *testing.T) {
 	}
 }
 
+// "middle" is from another disk, so "open" cannot be handed over in its guessed place, and is asked for again.
+func TestMessageThatHasLostItsPlaceAndIsAskedForAgainFollowsNoLaterOne(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(3), 1, "hello")
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	restart(a, sim.NewDisk())
+	loseRow(k.host, "mail-inbox", 0, "mail-inbox-list")
+	mustPost(t, a, toHere(4), 1, "middle")
+	mesh.Run(4 * time.Second)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(1), 1, "open")
+	mustPost(t, a, toHere(2), 1, "close")
+	mesh.Run(4 * time.Second)
+	k.pollFor(mesh, 40*time.Second)
+	k.wantTexts(t, "middle", "close")
+}
+
 // The two come from unrelated disks, so "close" keeps the place that damage has left it, at the front.
 func TestMessageThatHasLostItsPlaceGetsNoneAheadOfAnEarlierOne(t *testing.T) {
 	mesh := newCrowd()

@@ -1,4 +1,4 @@
-# MV7: "open" followed "close" after a receiver had moved away and back
+# MV2: "open" followed "close" after a receiver had moved away and back
 
 State: fixed
 
