@@ -13,3 +13,5 @@ State: fixed
 **Cost.** A whole folder that is restored with no voucher to show it looks like a `chown`. An agent's replaced credential can then read rounds, while every neighbour that knows better is out of reach.
 
 **Test.** `TestHostThatWaitsForADeadNeighbourGivesOrdersUnlessItsDataWasLost`.
+
+**A slip on the way.** The first form of the fix listed the data folder as the API opened, so a host whose data was a hung mount served no API. The case `data_is_a_mount_that_hangs` of `.ci/check-field` caught it. The folder is now listed only if the store has reached it.

@@ -1233,7 +1233,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN9](LN9-rotation-beside-version-7-opens-one-too-many.md) | Beside a gateway of version 7, a rotation opens a feeder for one that cannot close | open |
 | [LN10](LN10-late-opening-is-blamed-on-protection.md) | An opening long after a close was blamed on protection | fixed |
 | [LN11](LN11-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
+| [LN11](LN11-desk-that-missed-fast-clocks-gives-no-order.md) | A dispatcher's host that was off while all clocks ran ahead could give no order | open |
 | [LN12](LN12-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
+| [LN12](LN12-renamed-and-rewired-feeder-reads-closed.md) | A shed feeder that was renamed and rewired was taken for closed | open |
 | [LN13](LN13-edit-forgets-a-persons-close.md) | An edit of a breaker's points forgot that a person had closed it | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
@@ -1245,6 +1247,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LO8](LO8-leaving-a-branch-gave-rights-back.md) | Leaving a branch gave back a right and a credential | fixed |
 | [LO9](LO9-lost-file-was-written-again-without-its-tallies.md) | A lost file was written again without its tallies | fixed |
 | [LO10](LO10-lists-began-at-a-returning-standbys-round.md) | Lists and new archives began at a returning standby's round | fixed |
+| [LP1](LP1-revoking-a-dead-host-forgets-its-agents-order.md) | Revoking a dead host made its agent's order be forgotten | fixed |
+| [LP2](LP2-copies-are-never-sent-again-after-a-cut.md) | A copy that missed its keepers was never sent again | fixed |
+| [LP3](LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | A third proposal let an older one be saved last | fixed |
+| [LP4](LP4-restarted-opener-waits-for-a-dead-keeper.md) | After a quick restart, an opener waited for one dead keeper | fixed |
 | [LT1](LT1-staged-prune-deletes-what-the-archive-has-lost.md) | The staged `prune` had a host of version 7 delete what the archive had lost | fixed |
 | [LT2](LT2-harmless-revocation-is-refused-in-a-waiting-handover.md) | A harmless revocation was refused while a handover waited | fixed |
 | [LT3](LT3-archive-is-called-incomplete-without-a-manifest.md) | A whole archive is called incomplete if a manifest in between is left out | open |
@@ -1254,6 +1260,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LW3](LW3-crash-at-a-trip-sheds-one-too-many.md) | A gateway that crashes at a trip makes the order shed one feeder too many | open |
 | [LW4](LW4-ended-marks-of-a-renamed-feeder-come-back.md) | A renamed feeder's ended marks came back at a blank desk | fixed |
 | [LW5](LW5-sound-close-is-called-a-trip.md) | A sound close was called a trip by protection | fixed |
+| [MV2](MV2-gap-vouches-for-an-old-message.md) | "open" followed "close" after a receiver had moved away and back | fixed |
+| [MV3](MV3-message-asked-for-again-goes-last.md) | A message that had lost its place came behind a later one | fixed |
 | [OP1](OP1-order-is-forgotten-beyond-its-copies.md) | The order of proposals is forgotten where no copy of it is left | open |
 | [OP2](OP2-order-of-named-slots-is-lost-with-a-disk.md) | The order of named slots was lost with a disk | fixed |
 | [RV1](RV1-close-vote-is-never-won.md) | A close vote beside a silent agent could never be won | fixed |

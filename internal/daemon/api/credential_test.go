@@ -111,7 +111,7 @@ func TestReplacedAndRetiredCredentialsStayDead(t *testing.T) {
 		if err := folder.AddKeyNote("replac"); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := api.New(nil, folder, mesh.Secrets[0]); err == nil || !strings.Contains(err.Error(), "damaged") {
+		if _, err := api.New(nil, folder, mesh.Secrets[0], false); err == nil || !strings.Contains(err.Error(), "damaged") {
 			t.Errorf("with a damaged record of replacements, starting gives %v", err)
 		}
 	})

@@ -18,7 +18,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
@@ -108,7 +107,8 @@ type Server struct {
 }
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
-func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
+// damaged says that the host has set a damaged store aside.
+func New(loop Host, folder config.Folder, secret keys.Secret, damaged bool) (*Server, error) {
 	s := &Server{loop: loop, sure: make(chan struct{}), readable: make(chan struct{}), shares: newShares(), troubles: map[string]string{}, pruning: map[*history.Log]uint64{}}
 	s.exchanges.open, s.described = map[manifest.AgentID][]*openExchange{}, comebacks{}
 	s.senders.latest, s.successors = map[manifest.AgentID]sender{}, successors{}
@@ -119,7 +119,6 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	}
 	s.metrics, s.desks.restaffed = newMetrics(s), make(chan staff, 1)
 	s.callers.Store(&callers{})
-	damaged := store.WasDamaged(folder.Data())
 	loop.Do(func(n *node.Node) {
 		n.Watch.Start()
 		n.Env.Leaving.Watch(func() { turnProposalsAway(n) })

@@ -59,7 +59,7 @@ func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func()
 
 // serveAll reports its first attempt to open the API. That needs the key's file and a socket, and the host does not wait for a disk that fails.
 func (h *incarnation) serveAll(ctx context.Context, noData bool, opened chan<- error) {
-	server, err := api.New(h, h.Folder, h.identity.Secret)
+	server, err := api.New(h, h.Folder, h.identity.Secret, !noData && store.WasDamaged(h.Folder.Data()))
 	if err != nil {
 		if opened <- err; !disk.Fault(err) {
 			return
