@@ -23,6 +23,9 @@ The old host now stores up to 64 MiB of deposits in place of 8, and each is sent
 **A disk that is restored after the move.** The outbox takes the numbers beyond its own. They go behind its older runs, and ahead of new ones that have not left: `TestDepositJoinsWhatARestoredDiskHasAndGoesAheadOfNewMessages`.
 If a new one has left, the deposit is passed over, so that the gap still comes first: `TestDepositGoesBehindNoMessageThatHasLeft`.
 
+**How both were searched.** [A patch](../patches/mishaps-with-many-deposits.patch) plays `mishaps` alone, with many moves and restores. Its seeds 2001 to 8000 found [MV2](MV2-gap-vouches-for-an-old-message.md) and [MV3](MV3-message-asked-for-again-goes-last.md), and now pass.
+With version 7's deposits, seed 4854 gave a message with no gap or mark for an earlier one, after an outbox had lost both rows of that and was then restored. It was not traced, and the new deposits may only have turned it aside.
+
 **What remains.** The message is still a gap in these cases:
 
 - The sender's disk was lost or restored before the move. `publish` refuses the first unless it is forced. Or the old host was out of reach at the move, or until the new host had given up.
