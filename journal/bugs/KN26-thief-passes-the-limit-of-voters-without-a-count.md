@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue (breaker): A stolen dispatcher's host can shed more than its limit if most voters have lost their disks and the last hour's steps, or still run version 6.
+Known issue (wrong): A stolen dispatcher's host can shed more than its limit if most voters have lost their disks and the last hour's steps, or still run version 6.
 
 Found by a model-run reading of the journal and the code, in what [K9](K9-blocked-closes-pass-the-limit.md) left.
 

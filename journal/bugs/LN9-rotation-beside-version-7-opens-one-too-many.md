@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue (breaker): Until a gateway of version 7 is upgraded, a rotation may open another feeder to relieve one of its own that lacks a guard or has a wrong clock, so more is off than is ordered. The screen says so.
+Known issue (wrong): Until a gateway of version 7 is upgraded, a rotation may open another feeder to relieve one of its own that lacks a guard or has a wrong clock, so more is off than is ordered. The screen says so.
 
 Found by [the drawn nights](../switching-nights.md), in which two gateways' reports lacked this release's fields.
 

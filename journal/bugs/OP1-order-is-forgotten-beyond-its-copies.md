@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue (wrong): A retry can be saved after its agent's later proposal if that agent has since left 1,024 other ids unsaved, or if its host lost its disk while it could not reach the other voters.
+Known issue (wrong): A retry can be saved after its agent's later proposal if that agent has since left 1,024 other ids unsaved, if its host lost its disk while it could not reach the other voters, or if it has moved from a convicted host.
 
 It is what the fix of [IM10](IM10-moved-agents-passed-proposal-is-saved.md) leaves, and was seen only in the simulator.
 

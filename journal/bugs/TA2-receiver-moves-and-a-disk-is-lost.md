@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Sending messages): If its receiver moves, an acknowledged message can become a gap when its sender's disk was lost or restored before the move, or a later message overtakes it. Keep each until its final receipt.
+Known issue (wrong): If its receiver moves, an acknowledged message can become a gap when its sender's disk was lost or restored before the move, or a later message overtakes it. Keep each until its final receipt.
 
 **The fix of the loss.** At the move, the sender's host deposits a signed backup of the pair's outbox with the old host (`mailbox/deposit.go`). That gives it back on each new channel, and erases it once the receiver has confirmed or all has expired.
 A sender's host on a new disk restores it as any backup, so the messages come with `may_repeat` and `may_be_late`, and overtake nothing. The old host cannot alter it, and is given only payloads that it has had.
