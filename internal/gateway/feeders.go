@@ -73,7 +73,7 @@ func (g *Gateway) followTables() {
 	}
 	for _, o := range g.outputs {
 		if listed && !o.Level && o.feeder.of == nil {
-			o.feeder.unlisted = true
+			o.feeder.unlisted, o.feeder.miswired = true, g.rewiredUnderANewName(o)
 			g.differs = append(g.differs, o.table()+": the table has no such feeder for this gateway")
 		}
 	}
@@ -81,6 +81,21 @@ func (g *Gateway) followTables() {
 	for _, difference := range g.differs {
 		g.log.Error("the file differs from the signed feeder table", "key", difference)
 	}
+}
+
+// rewiredUnderANewName says so if a row of another name has a breaker's trip, and not its contact. The file's contact may then be another breaker's.
+func (g *Gateway) rewiredUnderANewName(o *output) string {
+	for _, f := range g.feeders {
+		if f.table == nil {
+			continue
+		}
+		for _, at := range f.table.Of(g.state.Agent) {
+			if f.table.RewiredFrom(o.name, at) {
+				return fmt.Sprintf("the position of %q, which has its trip", f.table.Feeder(at).Name)
+			}
+		}
+	}
+	return ""
 }
 
 // matchFeeder joins a row to its breaker, and returns how they differ.

@@ -107,7 +107,6 @@ func TestDeskThatWasOffWhileAllClocksRanAheadGivesOrdersOnceTheyAreRight(t *test
 
 func TestShedFeederThatIsRenamedAndRewiredIsNotTakenForClosed(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "LN12", "E: a calm screen has the wrong load")
 	onNight(t, 1, nil, func(n *night) {
 		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW)}))
 		time.Sleep(10 * second)

@@ -1,12 +1,12 @@
 # LN12: a shed feeder that was renamed and rewired was taken for closed
 
-State: open
+State: fixed
 
-Known issue (wrong): If a table renames a shed feeder and its contact is moved before its gateway has the new file, the old point is believed. The feeder may then stay off uncounted while another is shed for it, and the screen does not say so. Deploy the file before any wire is moved.
-
-Found by [the drawn nights](../switching-nights.md), late in the work on this release.
+Found by [the drawn nights](../switching-nights.md).
 
 - **How it showed.** An order had 18 MW off. A table renamed one of its feeders, and the next moved that one's contact. The old point read closed, so another feeder was opened. The screen showed 18 MW and no concern, with 24 MW off.
-- **Cause, from reading.** A breaker gives no position if it differs from its row, and rows are found by name. Under its old name it has no row, so its contact still counts.
-- **Not tried, for want of time.** To match a breaker that has no row by its trip, and compare it with that row.
-- **Test.** `TestShedFeederThatIsRenamedAndRewiredIsNotTakenForClosed` is expected to fail.
+- **Cause.** A breaker gives no position if it differs from its row, and rows are found by name. Under its old name it had no row, so its contact still counted.
+- **Fix.** It gives none either if a row of another name has its trip, and another contact.
+- **Test.** `TestShedFeederThatIsRenamedAndRewiredIsNotTakenForClosed`.
+- **Wrong guess.** The first fix looked among the row's namesakes, which are known by their contact.
+- **Limit.** If the name, the trip and the contact all change, the table shows one feeder that has left and another that is new. The old contact is believed until the file is deployed.

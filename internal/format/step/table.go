@@ -90,6 +90,18 @@ func (t *Table) Namesakes(at int) (rows []int) {
 	return rows
 }
 
+// RewiredFrom reports whether a row has the trip of the newest retired one of some name, and another contact.
+func (t *Table) RewiredFrom(name string, at int) bool {
+	row := t.Feeder(at)
+	for _, was := range slices.Backward(t.body.Feeders) {
+		differs := func(key string) bool { return row.Point(key) != was.Point(key) }
+		if was.Retired && was.Name == name && was.Gateways[0] == row.Gateways[0] {
+			return differs("position") && !slices.ContainsFunc([]string{"protocol", "address", "unit", "outstation", "trip"}, differs)
+		}
+	}
+	return false
+}
+
 // Successor returns the one of those that is not retired, or else the row itself.
 func (t *Table) Successor(at int) int {
 	for _, other := range t.Namesakes(at) {
