@@ -664,3 +664,6 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The outside case of a moved dispatcher | It waits 35 s for the sag's shed to end | The same verdict. It no longer restores just after the move |
 | The outside case of the feeder that is off longest | It sleeps 30 s, where it awaited a second turn and then 14 s | The same verdict. That turn was ID16 |
 | The outside case of IO7 | It goes back to version 7, and wants version 6 refused | Stricter: it adds an opening by name and a stand-down. The old one accepted a refusal too |
+| Two tests of a moved receiver's messages | They demanded the gap of TA2, and now demand the message | Stricter |
+| `.ci/check-actuator`, without the listing of past slots | A first start now finds its orders by other paths too, so the case that must fail is the order that a host never reports | The same safeguard is taken out. No second reader has seen this |
+| The schedules' judge of an agent's order | A named slot changes no rank across a decision that names none, as in [LP3](bugs/LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | It demands the order of arrival there, where it demanded the reverse. No second reader has seen this |

@@ -38,8 +38,13 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			config.CaughtUp = func() { told <- "caught up" }
 			r := run(t, config)
 			for _, want := range []string{fmt.Sprint(h.older.GetSlot(), true), fmt.Sprint(h.newer.GetSlot(), true), fmt.Sprint(h.brief.GetSlot(), false), "caught up"} {
-				if got := <-told; got != want {
-					t.Fatalf("got %s, want %s", got, want)
+				select {
+				case got := <-told:
+					if got != want {
+						t.Fatalf("got %s, want %s", got, want)
+					}
+				case <-time.After(r.patience):
+					t.Fatalf("it never told of %s", want)
 				}
 			}
 			s.send(h.last)

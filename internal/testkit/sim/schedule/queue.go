@@ -150,9 +150,16 @@ func (q *queued) keepProposing() {
 }
 
 // rankByNamedSlots follows an agent that names an earlier slot than those for which it still waits.
+// It has stated no order against a decision that waits for no named slot, so all that it gave before one keep their ranks.
 func (q *queued) rankByNamedSlots(d *decision, n *node.Node) {
+	fixed := 0
+	for _, other := range q.decisions {
+		if other.agent == d.agent && other != d && (other.named == 0 || other.waitsOn != n) {
+			fixed = max(fixed, other.given)
+		}
+	}
 	later := slices.DeleteFunc(slices.Clone(q.decisions), func(other *decision) bool {
-		return other.agent != d.agent || other.named <= d.named || other.waitsOn != n || other.refused || q.overtaken(other)
+		return other.agent != d.agent || other.named <= d.named || other.given <= fixed || other.refused || q.overtaken(other)
 	})
 	slices.SortFunc(later, func(a, b *decision) int { return cmp.Or(cmp.Compare(a.named, b.named), a.given-b.given) })
 	for _, other := range later {
