@@ -1232,11 +1232,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN6](LN6-screen-keeps-a-state-that-has-ended.md) | The screen kept three states that were false or had ended | fixed |
 | [LN9](LN9-rotation-beside-version-7-opens-one-too-many.md) | Beside a gateway of version 7, a rotation opens a feeder for one that cannot close | open |
 | [LN10](LN10-late-opening-is-blamed-on-protection.md) | An opening long after a close was blamed on protection | fixed |
-| [LN11](LN11-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
 | [LN11](LN11-desk-that-missed-fast-clocks-gives-no-order.md) | A dispatcher's host that was off while all clocks ran ahead could give no order | open |
-| [LN12](LN12-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
-| [LN12](LN12-renamed-and-rewired-feeder-reads-closed.md) | A shed feeder that was renamed and rewired was taken for closed | open |
+| [LN12](LN12-renamed-and-rewired-feeder-reads-closed.md) | A shed feeder that was renamed and rewired was taken for closed | fixed |
 | [LN13](LN13-edit-forgets-a-persons-close.md) | An edit of a breaker's points forgot that a person had closed it | fixed |
+| [LN14](LN14-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
+| [LN15](LN15-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
 | [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |

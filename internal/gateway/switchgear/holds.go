@@ -46,7 +46,7 @@ func (o *Output) keptOpen(t *Task) bool {
 	if t.Kind != Restore || o.Permit == nil {
 		return false
 	}
-	return other != nil && other.Expires.After(o.Permit.Shed) || !t.Step && o.Kept && o.Permit.ByStep
+	return other != nil && other.Expires.After(o.Permit.Shed) || !t.Step && o.Kept && o.Permit.ByStep && !o.unreleased()
 }
 
 // unreleased reports whether a step's trip has opened the output though it was withdrawn, and no step has let go of it since.

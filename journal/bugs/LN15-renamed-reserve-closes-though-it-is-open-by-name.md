@@ -1,4 +1,4 @@
-# LN12: a renamed reserve closed, though it was open by name
+# LN15: a renamed reserve closed, though it was open by name
 
 State: fixed
 

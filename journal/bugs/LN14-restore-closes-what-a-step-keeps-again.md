@@ -1,4 +1,4 @@
-# LN11: a restore closed a feeder that the standing order kept
+# LN14: a restore closed a feeder that the standing order kept
 
 State: fixed
 
