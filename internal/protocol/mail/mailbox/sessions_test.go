@@ -57,7 +57,10 @@ func (p *plainPair) send(id int) (taken bool) {
 	if errors.Is(err, mailbox.ErrFull) {
 		p.refusals++
 	}
-	return err == nil && p.receipt(l) != 0
+	if err == nil {
+		p.receipt(l) // A new disk may give none yet.
+	}
+	return err == nil
 }
 
 func (p *plainPair) receipt(l *letter) (state mailbox.State) {
