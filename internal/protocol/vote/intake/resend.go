@@ -30,18 +30,18 @@ func (q *queue) owes(keeper core.HostID, c *copied) bool {
 	return c.statement.Host == q.env.Self && keeper != q.env.Self && !c.keptBy.Has(int(keeper)) && q.concerns(c.entry)
 }
 
-func (q *queue) offer(keeper core.HostID, c *copied) {
-	q.env.Routes.Send(keeper, core.PortPlaces, core.ClassRound, append([]byte{kindCopy}, c.statement.Encode()...))
+func (q *queue) offer(keeper core.HostID, c *copied, class core.Class) {
+	q.env.Routes.Send(keeper, core.PortPlaces, class, append([]byte{kindCopy}, c.statement.Encode()...))
 }
 
-// send gives a new copy to the keepers.
+// send gives a new copy to the keepers. Its own round may be short of time just then, so only a repeat goes with the votes.
 func (q *queue) send(c *copied) {
 	if !slices.Contains(q.copies, c) {
 		return
 	}
 	for _, keeper := range keepersIn(q.env.Manifest(), q.authority) {
 		if q.owes(keeper, c) {
-			q.offer(keeper, c)
+			q.offer(keeper, c, core.ClassAudit)
 		}
 	}
 	q.resendSoon()
@@ -84,7 +84,7 @@ func (q *queue) resend() {
 		}
 		for _, c := range slices.Backward(q.copies) {
 			if left > 0 && q.owes(keeper, c) {
-				q.offer(keeper, c)
+				q.offer(keeper, c, core.ClassRound)
 				left, owed = left-1, true
 			}
 		}
