@@ -667,3 +667,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | Two tests of a moved receiver's messages | They demanded the gap of TA2, and now demand the message | Stricter |
 | `.ci/check-actuator`, without the listing of past slots | A first start now finds its orders by other paths too, so the case that must fail is the order that a host never reports | The same safeguard is taken out. No second reader has seen this |
 | The schedules' judge of an agent's order | A named slot changes no rank across a decision that names none, as in [LP3](bugs/LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | It demands the order of arrival there, where it demanded the reverse. No second reader has seen this |
+| `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow` | A letter counts as taken when `Send` takes it. It needed a receipt too, which a new disk now withholds | It follows every letter that it did, and more. No second reader has seen this |

@@ -1251,6 +1251,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LP2](LP2-copies-are-never-sent-again-after-a-cut.md) | A copy that missed its keepers was never sent again | fixed |
 | [LP3](LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | A third proposal let an older one be saved last | fixed |
 | [LP4](LP4-restarted-opener-waits-for-a-dead-keeper.md) | After a quick restart, an opener waited for one dead keeper | fixed |
+| [LP5](LP5-saved-id-is-called-passed-after-a-move.md) | After a move, a saved id was called passed | fixed |
+| [LP6](LP6-copies-of-places-cost-rounds.md) | The copies of places cost rounds on full processors | fixed |
 | [LT1](LT1-staged-prune-deletes-what-the-archive-has-lost.md) | The staged `prune` had a host of version 7 delete what the archive had lost | fixed |
 | [LT2](LT2-harmless-revocation-is-refused-in-a-waiting-handover.md) | A harmless revocation was refused while a handover waited | fixed |
 | [LT3](LT3-archive-is-called-incomplete-without-a-manifest.md) | A whole archive is called incomplete if a manifest in between is left out | open |
