@@ -99,6 +99,13 @@ func (a *alone) answers(question, want string, options ...string) {
 	})
 }
 
+// awaitLastOrder waits until the gateway has seen the order of the last question take.
+func (a *alone) awaitLastOrder() {
+	a.t.Helper()
+	confirmed := regexp.MustCompile(fmt.Sprintf(`output confirmed.* id=test-%d `, a.asked))
+	hosttest.Eventually(a.t, confirmed.String(), func() bool { return confirmed.MatchString(a.Output()) })
+}
+
 func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 	t.Parallel()
 	need(t, "mbpoll")
@@ -155,6 +162,7 @@ func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 	tooltest.Must(mbpoll(device, "-t 4 -r 2", fmt.Sprint(1<<16-212)))
 	g.answers("flow", "option=20", steps...)
 	awaitPolled(t, device, "-t 4:int -B -r 8", "-100000")
+	g.awaitLastOrder() // An earlier try may have written the same.
 
 	awaitPolled(t, scada, "-t 3 -r 0 -c 4", "1 1 1 2")
 	awaitPolled(t, scada, "-t 3:float -B -r 10", "3")
