@@ -250,7 +250,7 @@ func (in *Intake) takeCopy(p core.Packet) {
 	in.env.Work(core.Background, func() { ok = c.signedAtHome(chain) }, func() {
 		if in.checking--; ok {
 			in.queueOf(c.authority).keep(c)
-			in.env.Routes.Reply(p, core.PortPlaces, core.ClassAudit, packet(kindKept, c.entry))
+			in.env.Routes.Reply(p, core.PortPlaces, p.Class, packet(kindKept, c.entry))
 		}
 	})
 }

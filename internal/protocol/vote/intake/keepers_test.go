@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -63,6 +64,36 @@ func TestCopiesReachTheKeepersAfterALongCutOrARestart(t *testing.T) {
 		o.restartOn(sim.NewDisk())
 		o.wantPassed(o.ask("restore", false))
 	}
+}
+
+// busyRoutes sheds what goes as audits do, as a busy relay may.
+type busyRoutes struct{ core.Routes }
+
+func (r busyRoutes) Send(to core.HostID, port core.Port, class core.Class, payload []byte) (core.Path, bool) {
+	if class == core.ClassAudit {
+		return r.Path(to), true
+	}
+	return r.Routes.Send(to, port, class, payload)
+}
+
+func (r busyRoutes) Reply(to core.Packet, port core.Port, class core.Class, payload []byte) bool {
+	return class == core.ClassAudit || r.Routes.Reply(to, port, class, payload)
+}
+
+func TestOlderCopiesReachTheKeepersThoughRelaysShedAllAudits(t *testing.T) {
+	o := newOrdering(t)
+	for _, h := range o.Hosts {
+		h.Node.Env.Routes = busyRoutes{h.Node.Env.Routes}
+	}
+	o.Hosts[0].Do(func(n *node.Node) {
+		n.Proposals.Reserve(queued(0, "restore"))
+		n.Proposals.Reserve(queued(0, "newer"))
+	})
+	if err := o.ask("shed", false); err != nil {
+		t.Fatal(err)
+	}
+	o.restartOn(sim.NewDisk())
+	o.wantPassed(o.ask("restore", false))
 }
 
 func TestPassedProposalIsRefusedThoughItsDeadHostIsRevoked(t *testing.T) {
