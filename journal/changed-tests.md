@@ -645,7 +645,7 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | Three tests of switching by name beside a command that may yet show | Not done 20 s later either, and done after fresh commands | Stricter. The old ones demanded KN4 |
 | The gateway's bench, and the lab's utility | Their manifests are dated now | Easier, as KN5's fix needs: a young network waits for no recap. An old one is left to KN5's own tests |
 | `TestCoilThatTripsAndClosesStopsNoStaging` | Now `…StopsTheStaging` | Stricter. The old one demanded IO10 |
-| The desk's three tests of version 6's count | Two tests of passing over such gateways, and of refusing a shed | They went with that count. `count_test.go` has all three stories for today's |
+| The desk's three tests of version 6's count | Two tests of passing over such gateways, and of refusing a shed | They went with that count. Today's has their stories in `TestStuckBreakerThatFillsTheLimitIsMadeUpForWhoeverSeesASag`, `TestRotationAtItsLimitGoesThroughAllFeedersWithNoSecondPerson` and `TestUnreleasedFeederThatACrewHasOpenedIsNoPartOfALaterOrder` |
 | `TestFeederThatHasLeftTheTableIsNotReleasedAndHoldsUpNoShedInASag` | 20 MW are off for 20, not 30, and it awaits the make-up | Stricter. The old one demanded ID10 |
 | `TestAnotherAuthoritysResumeMakesNoSoundFeederReadAsFailed`, and the commands' `answerThat` | Their stand-ins say `barred` and `signs`, as gateways do | As strict |
 | The judge of the desk's drawn shifts | A resume no longer halts an order by itself | Stricter: such an order must now be met exactly. The old judge demanded RV20 |
@@ -665,6 +665,7 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The outside case of the feeder that is off longest | It sleeps 30 s, where it awaited a second turn and then 14 s | The same verdict. That turn was ID16 |
 | The outside case of IO7 | It goes back to version 7, and wants version 6 refused | Stricter: it adds an opening by name and a stand-down. The old one accepted a refusal too |
 | Two tests of a moved receiver's messages | They demanded the gap of TA2, and now demand the message | Stricter |
-| `.ci/check-actuator`, without the listing of past slots | A first start now finds its orders by other paths too, so the case that must fail is the order that a host never reports | The same safeguard is taken out. No second reader has seen this |
-| The schedules' judge of an agent's order | A named slot changes no rank across a decision that names none, as in [LP3](bugs/LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | It demands the order of arrival there, where it demanded the reverse. No second reader has seen this |
-| `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow` | A letter counts as taken when `Send` takes it. It needed a receipt too, which a new disk now withholds | It follows every letter that it did, and more. No second reader has seen this |
+| `.ci/check-actuator`, without the listing of past slots | A first start now finds its orders by other paths too, so the case that must fail is the order that a host never reports | The same safeguard is taken out. A second reader has since agreed |
+| The schedules' judge of an agent's order | A named slot changes no rank across a decision that names none, as in [LP3](bugs/LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | It demands the order of arrival there, where it demanded the reverse. A second reader has since agreed |
+| `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow` | A letter counts as taken when `Send` takes it. It needed a receipt too, which a new disk now withholds | It follows every letter that it did, and more. A second reader has since agreed |
+| `TestMessagesOnAThinLineLeaveMostRoundsTimeToSpare` | It is new, for [KL1](bugs/KL1-slow-steps.md), and demands three quarters of its rounds in time | No older test is weaker. `TestMessagesOnAThinLineMakeNoRoundLate` demands all, and is expected to fail |

@@ -52,7 +52,7 @@ type MailServiceClient interface {
 	// It leaves out a repeated number that this host has counted and does not hold, until that is final.
 	Send(context.Context, *connect.Request[v1.Batch]) (*connect.Response[v1.Receipts], error)
 	// GetReceipts gives the state of a stream's messages. A number that is missing from the answer is
-	// one that this host does not know: send it again, within 24 h of its expiry.
+	// one that this host does not know, or holds and cannot yet call queued: send it again, within 24 h of its expiry.
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.Receipts], error)
 	// Receive confirms a cursor and returns the messages after it, waiting for some if there are none.
 	// An agent has one receiver at a time: a later one ends the earlier with ABORTED.
@@ -149,7 +149,7 @@ type MailServiceHandler interface {
 	// It leaves out a repeated number that this host has counted and does not hold, until that is final.
 	Send(context.Context, *connect.Request[v1.Batch]) (*connect.Response[v1.Receipts], error)
 	// GetReceipts gives the state of a stream's messages. A number that is missing from the answer is
-	// one that this host does not know: send it again, within 24 h of its expiry.
+	// one that this host does not know, or holds and cannot yet call queued: send it again, within 24 h of its expiry.
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.Receipts], error)
 	// Receive confirms a cursor and returns the messages after it, waiting for some if there are none.
 	// An agent has one receiver at a time: a later one ends the earlier with ABORTED.
