@@ -16,6 +16,7 @@ type Port struct {
 	ended  func(error)
 	closed bool
 	due    bool // in Mailbox.duePorts
+	goesOn bool // Its next update waits for the loop.
 
 	update Update
 	untold []*outStream
@@ -132,11 +133,21 @@ func (p *Port) Tell() {
 	}
 	switch {
 	case taken && more && len(p.turns) > 0:
-		p.markDue()
-		p.m.hurry()
+		p.goOn()
 	case !taken || len(p.turns) > 0:
 		p.markDue()
 		p.m.later(p.m.env.Now() + retryPause)
+	}
+}
+
+// goOn follows an update that was full with the next, and waits for no tick. On a host that votes fill, those last for half a second.
+func (p *Port) goOn() {
+	if !p.goesOn {
+		p.goesOn = true
+		p.m.env.Later(func() {
+			p.goesOn = false
+			p.Tell()
+		})
 	}
 }
 
