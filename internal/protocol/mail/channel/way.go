@@ -48,9 +48,10 @@ type way struct {
 	queued time.Duration
 	// held is what its hosts may add to their ticks, if they are as short of time as this one.
 	held time.Duration
-	// lag is what they may add while they put rounds first, and pause the longest recent wait for an echo.
-	// Such a host passes all on at once, where a full link trickles. So a lag explains only as much delay as the pauses bear out.
+	// lag is what they may add while they put rounds first, by this host's own load. pause is the longest recent wait for an echo.
 	lag, pause time.Duration
+	// fast says that each of its links is declared too fast to keep a queue for long, and that no end reports otherwise.
+	fast bool
 
 	// heardAt is the last echo, or when a segment left with none on its way.
 	heardAt, shunnedUntil time.Duration
@@ -81,6 +82,15 @@ func newWay(m *manifest.Manifest, path core.Path, window int, now time.Duration)
 		}
 	}
 	return w
+}
+
+func isFast(env *core.Env, path core.Path) bool {
+	for i := 1; i < len(path); i++ {
+		if line := env.Manifest().Line(path[i-1], path[i]); line.Rate == 0 || line.Paced() > 0 || env.Outages.Slow[manifest.Between(path[i-1], path[i])] {
+			return false
+		}
+	}
+	return true
 }
 
 // segment returns the largest that suits the way. A vote waits behind one on each thin line.
@@ -160,6 +170,16 @@ func (w *way) echoed(serial uint64, roundTrip, patience, now time.Duration) bool
 	return true
 }
 
+// waitAtHubs is how much of a round trip is put down to hosts that put rounds first. A smaller window would not shorten that.
+// Such a host passes all on at once, where a full link trickles, so only as much counts as the pauses bear out.
+// A slow link can pause as long for one packet. Where there may be one, this host's own load must speak for such hubs too.
+func (w *way) waitAtHubs(patience time.Duration) time.Duration {
+	if w.fast {
+		return 2 * min(w.pause, patience)
+	}
+	return min(2*w.pause, w.lag)
+}
+
 // measure takes a round trip. A queue that was there before the flow came looks like a part of its path, so only so much of that is believed.
 func (w *way) measure(roundTrip, patience time.Duration, alone bool, now time.Duration) {
 	if w.smooth == 0 || w.silent {
@@ -176,7 +196,7 @@ func (w *way) measure(roundTrip, patience time.Duration, alone bool, now time.Du
 		w.smooth, w.spread = most, min(w.spread, most/4)
 	}
 	w.pause = max(now-w.heardAt, w.pause-(now-w.heardAt)/8)
-	w.queued, w.heardAt = max(0, roundTrip-min(w.base, patience/2)-ticks(w.path)-max(w.held, min(w.lag, 2*w.pause))), now
+	w.queued, w.heardAt = max(0, roundTrip-min(w.base, patience/2)-ticks(w.path)-max(w.held, w.waitAtHubs(patience))), now
 	if w.queued == 0 {
 		w.least, w.leastAt = 0, now
 		w.window, w.former = max(w.window, w.former/2), 0 // It was dead, and not full.
