@@ -3,8 +3,6 @@ package block
 import (
 	"slices"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/blame"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
@@ -62,14 +60,4 @@ func appendCovers(runs []Run, covered Entries) []Run {
 		runs = append(runs, Run{tag: tagCovered, entries: some})
 	}
 	return runs
-}
-
-// ForgedAhead returns the proof that the frame's signer has covered a false packet. It returns nil if
-// the frame does not list it, or is of a manifest under which the packet is true.
-func (f *Frame) ForgedAhead(chain *manifest.Chain, envelope *Envelope) *blame.Proof {
-	leaf := sentLeaf{entries: f.Covered}
-	if leaf.floodOffence(chain, &f.Header, envelope) == "" {
-		return nil
-	}
-	return f.ForgedFlood(envelope)
 }

@@ -16,17 +16,12 @@ import (
 // Decode, which uses the same buffers each time.
 type Frame struct {
 	// Ahead says that nobody has signed the frame. Its Header then has only the sender's Manifest.
-	Ahead  bool
-	Header Header
-	// Covered lists the packets that the frame says have gone ahead of it.
-	Covered Entries
-	// Skipped holds the roots of the blocks since the connection's last frame. The caller may keep it.
-	Skipped []keys.Hash
-	Runs    []Run
+	Ahead bool
+	Outline
+	Runs []Run
 	// Receipt is what the receiver logs of the frame. Accept sets it.
 	Receipt *Group
 
-	to        manifest.HostID
 	statement signing.Statement
 	packets   []Packet
 	floods    []Flood
@@ -80,7 +75,7 @@ func (r *Run) putPacket(w *wire.Writer, p *Packet) {
 func (f *Frame) Decode(data []byte, to manifest.HostID) error {
 	clear(f.Runs)
 	clear(f.packets)
-	f.to, f.Receipt, f.Runs, f.packets, f.entries = to, nil, f.Runs[:0], f.packets[:0], f.entries[:0]
+	f.data, f.to, f.Receipt, f.Runs, f.packets, f.entries = data, to, nil, f.Runs[:0], f.packets[:0], f.entries[:0]
 	clear(f.floods)
 	f.floods, f.Covered = f.floods[:0], f.Covered[:0]
 	r := &f.reader
@@ -258,24 +253,6 @@ func (f *Frame) citeRun(run int) citation {
 // citeEntry cites the run that lists one of the sender's own packets or floods.
 func (f *Frame) citeEntry(tag byte, entry *Entry) citation {
 	return f.citeRun(slices.IndexFunc(f.Runs, func(r Run) bool { return r.leafTag() == tag && r.entries.has(entry) }))
-}
-
-// Follows reports whether the frame is the next on its connection after last.
-// If it claims to be but its chain does not lead on from last, there is a proof too.
-func (f *Frame) Follows(last *Header) (bool, *blame.Proof) {
-	h := &f.Header
-	if h.Incarnation != last.Incarnation || h.Height <= last.Height || h.Height-last.Height-1 != uint64(len(f.Skipped)) {
-		return false, nil
-	}
-	if Extend(last.Head(), f.Skipped...) == h.Prev {
-		return true, nil
-	}
-	var leaf, evidence wire.Writer
-	putLinkLeaf(&leaf, f.Skipped)
-	last.Put(&evidence)
-	cited := f.cite(0, leaf)
-	cited.put(&evidence)
-	return true, &blame.Proof{Kind: blame.ProofBrokenLog, Evidence: evidence}
 }
 
 // CheckRun returns a proof if the sender changed or invented a routed packet of the given run.

@@ -170,26 +170,26 @@ func (l *link) noteVerdict(count int, a *arrival, sound bool) {
 }
 
 // settle holds a signed frame against what went ahead of it.
-func (r *Relay) settle(in *incoming) error {
-	l, count := in.from, in.behind-in.from.covered
+func (r *Relay) settle(l *link, f *block.Outline, behind int) error {
+	count := behind - l.covered
 	for _, w := range l.awaited {
 		if w.forgery == nil {
 			continue
 		}
-		if proof := in.ForgedAhead(r.env.Chain, w.forgery); proof != nil {
+		if proof := f.ForgedAhead(r.env.Chain, w.forgery); proof != nil {
 			r.report(l, proof)
 			break
 		}
 	}
-	covers := count == in.Covered.Len() && count <= len(l.awaited)
+	covers := count == f.Covered.Len() && count <= len(l.awaited)
 	for i := 0; covers && i < count; i++ {
-		covers = l.awaited[i].entry == *in.Covered.At(i)
+		covers = l.awaited[i].entry == *f.Covered.At(i)
 	}
 	if !covers {
 		r.cut(l)
 		return errNotCovering
 	}
-	l.awaited, l.covered = slices.Delete(l.awaited, 0, count), in.behind
+	l.awaited, l.covered = slices.Delete(l.awaited, 0, count), behind
 	return nil
 }
 

@@ -81,11 +81,13 @@ func (r *Relay) TakeFrames() {
 
 // read decodes a frame, and adds its signature and those of its new floods and seals to the batch.
 func (r *Relay) read(in *incoming, next unread, now time.Duration) {
-	in.unread, in.signatures = next, 0
+	if in.unread, in.signatures, in.err = next, 0, nil; in.part == chainAlone {
+		return
+	}
 	if in.err = in.Decode(in.data, r.env.Self); in.err == nil {
 		in.err = r.readSignature(in)
 	}
-	if in.err != nil || in.part == chainAlone {
+	if in.err != nil {
 		return
 	}
 	for i := range in.Runs {
@@ -108,7 +110,7 @@ func (r *Relay) readSignature(in *incoming) error {
 		return fmt.Errorf("it names host %d as its signer", in.Header.Host)
 	}
 	signed, err := in.Signed(r.env.Chain)
-	if err != nil || in.part == chainAlone {
+	if err != nil {
 		return err
 	}
 	if in.from.spoiler { // Or it could cause a check for each of a frame's floods, and sign for none of them.

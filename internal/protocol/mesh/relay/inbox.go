@@ -24,17 +24,23 @@ type unread struct {
 	serial uint64
 	behind int
 	part   part
-	// signed is what the reading of its packetsAlone has found.
-	signed *bool
+	// joiner is what the reading of its packetsAlone has left for its chainAlone. It stays empty unless the frame was signed.
+	joiner *joiner
 }
 
-// cost is about what reading a frame takes. One that only joins the chain has had its signature checked.
+// joiner is a signed frame, as far as the connection's chain needs it.
+type joiner struct {
+	block.Outline
+	statement        core.Statement
+	traffic, watched bool
+}
+
+// cost is about what reading a frame takes. One that only joins the chain has been decoded and checked.
 func (u *unread) cost() time.Duration {
-	cost := kiBCost * time.Duration(len(u.data)>>10)
 	if u.part == chainAlone {
-		return cost + frameCost/5
+		return frameCost / 10
 	}
-	return cost + frameCost
+	return frameCost + kiBCost*time.Duration(len(u.data)>>10)
 }
 
 // part is how much of a signed frame is read. One that overtakes others gives up its packets at once, and joins the chain in its turn.
@@ -103,7 +109,7 @@ func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
 		return
 	}
 	if trailer&trailerOvertakes != 0 && ahead == 0 && len(l.unread) > 0 && l.last.Height > 0 {
-		frame.part, frame.signed = packetsAlone, new(bool)
+		frame.part, frame.joiner = packetsAlone, new(joiner)
 		r.batch.waiting = append(r.batch.waiting, frame)
 		frame.part, trailer = chainAlone, 0
 	}

@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
@@ -52,8 +53,8 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 		r.stats.FramesRefused++
 		r.env.Log.Debug("frame refused", "from", l.peer, "reason", err)
 		l.refused, l.spoiler = true, true
-	} else {
-		l.refused, checks, least = false, in.Groups()/groupsPerCheck, blockChecks*(1+len(in.Skipped))
+	} else if l.refused, checks = false, 0; in.part != chainAlone {
+		checks, least = in.Groups()/groupsPerCheck, blockChecks*(1+len(in.Skipped))
 	}
 	if in.part != chainAlone {
 		r.noteConduct(in)
@@ -74,6 +75,12 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 	if in.err != nil {
 		return in.err
 	}
+	if in.part == chainAlone {
+		if in.joiner.Header.Height == 0 {
+			return core.ErrBadSignature
+		}
+		return r.join(l, in.joiner, in.behind, now)
+	}
 	l.noteTraffic(f, now)
 	if f.Ahead {
 		return r.openAhead(in, now)
@@ -81,18 +88,17 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 	if !r.isSigned(in) {
 		return core.ErrBadSignature
 	}
-	statement := f.Accept()
-	if in.part != packetsAlone {
-		if err := r.join(in, &statement, now); err != nil {
-			return err
-		}
-	}
-	if in.part == chainAlone {
-		return nil
+	j := &r.joiner
+	j.Outline, j.statement = f.Outline, f.Accept()
+	if j.traffic, j.watched = contents(f); in.part == packetsAlone {
+		*in.joiner = *j
+		in.joiner.Covered = slices.Clone(j.Covered)
+	} else if err := r.join(l, j, in.behind, now); err != nil {
+		return err
 	}
 	r.logReceipt(f.Receipt, now)
 	r.sift(in)
-	if r.env.Presence.Heard(&statement) {
+	if r.env.Presence.Heard(&j.statement) {
 		r.takePackets(in, now)
 	} else {
 		r.takePresence(l, f)
@@ -100,31 +106,23 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 	return nil
 }
 
-// isSigned has a frame that is read twice checked once. One that overtakes must be a later one of the connection's incarnation.
+// isSigned takes a frame that overtakes only if it is a later one of the connection's incarnation.
 func (r *Relay) isSigned(in *incoming) bool {
-	switch last := &in.from.last; in.part {
-	case packetsAlone:
-		*in.signed = r.batch.verdicts[in.check] && in.Header.Incarnation == last.Incarnation && in.Header.Height > last.Height
-		return *in.signed
-	case chainAlone:
-		return *in.signed
-	}
-	return r.batch.verdicts[in.check]
+	last := &in.from.last
+	return r.batch.verdicts[in.check] && (in.part == whole || in.Header.Incarnation == last.Incarnation && in.Header.Height > last.Height)
 }
 
-// join adds a signed frame to the connection's chain.
-func (r *Relay) join(in *incoming, statement *core.Statement, now time.Duration) error {
-	l, f := in.from, &in.Frame
-	joined, err := r.follow(l, f)
-	if err = errors.Join(err, r.settle(in)); err != nil {
+// join adds a signed frame to the connection's chain. So many of the connection's packets had come ahead of it.
+func (r *Relay) join(l *link, j *joiner, behind int, now time.Duration) error {
+	joined, err := r.follow(l, &j.Outline)
+	if err = errors.Join(err, r.settle(l, &j.Outline, behind)); err != nil {
 		return err
 	}
 	if !joined { // Audits begin a span for it, as they do for MaxGap blocks.
 		l.checks.Spend(now, block.MaxGap*blockChecks*checkInterval)
 	}
-	if l.newest, l.signer = f.Header, *statement; r.env.Presence.Heard(statement) {
-		r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined}
-		r.accepted.Traffic, r.accepted.Watched = contents(f)
+	if l.newest, l.signer = j.Header, j.statement; r.env.Presence.Heard(&j.statement) {
+		r.accepted = Accepted{Header: j.Header, Skipped: j.Skipped, First: !joined, Traffic: j.traffic, Watched: j.watched}
 		r.Accepted.Fire(&r.accepted)
 	}
 	return nil
@@ -148,7 +146,7 @@ func (r *Relay) takePackets(in *incoming, now time.Duration) {
 }
 
 // follow checks the frame against the connection's last, and reports whether its chain leads on from that one.
-func (r *Relay) follow(l *link, f *block.Frame) (bool, error) {
+func (r *Relay) follow(l *link, f *block.Outline) (bool, error) {
 	last := l.last
 	l.last = f.Header
 	if l.last.Height == 0 {

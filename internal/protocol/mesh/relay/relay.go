@@ -87,6 +87,7 @@ type Relay struct {
 	stats       Stats
 
 	batch    batch
+	joiner   joiner
 	accepted Accepted
 	outbound
 }
