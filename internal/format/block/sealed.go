@@ -23,7 +23,11 @@ type PacketSeal struct {
 func sealedLeaf(p *Packet) keys.Hash { return hashPair(tagSealed, p.Entry.Hash(), &keys.Hash{}) }
 
 // sealedContent begins with bytes that are no number, and so no course.
-func sealedContent(root keys.Hash) keys.Hash { return keys.Sum(append([]byte{0x80, 0}, root[:]...)) }
+func sealedContent(root keys.Hash) keys.Hash {
+	content := [2 + hashSize]byte{0x80}
+	copy(content[2:], root[:])
+	return keys.Sum(content[:])
+}
 
 // SealPackets seals 1 to MaxSealedPackets of the author's routed packets, which share a port and a class. The sequence rises within an incarnation.
 func SealPackets(author signing.Author, sequence uint64, packets []Packet) {
