@@ -364,6 +364,25 @@ func TestVoteOvertakesTheMessagesThatWaitForATickAndItsFrameStillJoinsTheChain(t
 	}
 }
 
+func TestCoverInAFrameThatHasOvertakenConvictsThoughOthersWereDecodedSince(t *testing.T) {
+	m := newAcquaintedMesh(t, "x-a a-b")
+	ends := m.countEnds()
+	_, waiting := m.busyWithMessages()
+	for _, p := range []block.Packet{m.forgery("x a b", 0), m.sealed("x a b", "true")} {
+		m.enqueue("a", "b", p)
+		m.Run(time.Millisecond)
+		m.send("a b", core.ClassRound, "vote")
+		m.Run(3 * time.Millisecond)
+	}
+	if m.wantNoProof(); waiting() == 0 {
+		t.Fatal("the votes have overtaken no message")
+	}
+	m.Run(2 * time.Second)
+	if m.wantConvicted("a", blame.ProofForgedRelay); *ends > 0 {
+		t.Errorf("b has lost %d connections", *ends)
+	}
+}
+
 func TestVoteThatOvertakesWithABadSignatureIsNotTakenAndJoinsNoChain(t *testing.T) {
 	m := newAcquaintedMesh(t, "a-b")
 	m.busyWithMessages()
