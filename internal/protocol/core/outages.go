@@ -19,6 +19,8 @@ type Outages struct {
 	Slow map[manifest.Link]bool
 	// Hosts holds those that the other links do not join to this one.
 	Hosts wire.Bits
+	// Changes counts those of Links.
+	Changes int
 }
 
 // Down reports whether the link between two hosts is lost.

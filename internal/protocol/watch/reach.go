@@ -64,7 +64,7 @@ func (w *Watch) Refresh() {
 	}
 	w.reach.lost = lost
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
-	w.env.Outages = core.Outages{Links: lost, Slow: w.env.Outages.Slow}
+	w.env.Outages = core.Outages{Links: lost, Slow: w.env.Outages.Slow, Changes: w.env.Outages.Changes + 1}
 	m, reached := w.env.Manifest(), w.flood(lost, func(host core.HostID) bool { return w.env.Standing.Carriage(host) == core.Removed })
 	joined := reached
 	if len(lost) > 0 {

@@ -19,6 +19,8 @@ const (
 	convictCost = 1000 * HopCost
 	// slowCost is about the price of a thin link, and less than that of a thin backup.
 	slowCost = 25 * HopCost
+	// lostCost is what even odds of a fault are worth. The report may be out of date, so a few losses elsewhere outweigh it.
+	lostCost = oddsCost
 )
 
 // Atlas is the mesh as one manifest and one set of proofs show it. It never

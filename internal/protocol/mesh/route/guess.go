@@ -36,7 +36,7 @@ func (r *Router) guess(d *destination, failed []core.Path, byTrails bool) core.P
 		if byTrails && r.env.Now() > r.heardAt[core.HostID(b)]+unheardAfter {
 			price += unheardCost
 		}
-		return price + int(50*HopCost*r.suspicion.doubt(a))
+		return price + r.lostPrice(a, b) + int(50*HopCost*r.suspicion.doubt(a))
 	}
 	open, detours := Hosts(atlas.CheapestPath(from, to, cost)), 1
 	for unexplained := slices.Clone(failed); len(unexplained) > 0 && open != nil && detours < maxDetours; {

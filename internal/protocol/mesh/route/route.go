@@ -38,10 +38,11 @@ type Router struct {
 	down, met wire.Bits
 	// heardAt holds when each host was last on the trail of a search.
 	heardAt map[core.HostID]time.Duration
-	// best holds the cheapest paths under bestFor, as of bestAt.
-	best    graph.Tree
-	bestFor *Atlas
-	bestAt  time.Duration
+	// best holds the cheapest paths under bestFor, as of bestAt and of so many changes to the outages.
+	best        graph.Tree
+	bestFor     *Atlas
+	bestAt      time.Duration
+	bestOutages int
 	// hopTime follows the median round trip of one hop.
 	hopTime time.Duration
 	// budget pays for looking for paths, and searches is what relays allow this host to flood.
@@ -57,6 +58,7 @@ type Router struct {
 type destination struct {
 	path     core.Path
 	atlas    *Atlas // The one that path was last checked against.
+	outages  int    // So many changes to the outages had there been by then.
 	reviewAt time.Duration
 	// slow says that path's last answer was late.
 	slow   bool
@@ -123,8 +125,9 @@ func (r *Router) Path(to core.HostID) core.Path {
 	if d.path != nil && (r.down.Has(int(d.path[1])) || d.atlas != atlas && !atlas.intact(d.path)) {
 		d.path = nil
 	}
-	d.atlas = atlas
-	if d.path == nil || d.losses == 0 && r.env.Now() >= d.reviewAt {
+	broken := d.outages != r.env.Outages.Changes && r.crossesLost(d.path)
+	d.atlas, d.outages = atlas, r.env.Outages.Changes
+	if d.path == nil || broken || d.losses == 0 && r.env.Now() >= d.reviewAt {
 		r.review(atlas, to, d)
 	}
 	return d.path
@@ -133,8 +136,8 @@ func (r *Router) Path(to core.HostID) core.Path {
 // review moves a destination to the best path, if that is clearly cheaper than its own.
 func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
 	now, cost := r.env.Now(), r.cost(atlas)
-	if r.bestFor != atlas || now-r.bestAt > reviewEvery/2 {
-		r.best, r.bestFor, r.bestAt = atlas.Cheapest(int(r.env.Self), cost), atlas, now
+	if r.bestFor != atlas || r.bestOutages != d.outages || now-r.bestAt > reviewEvery/2 {
+		r.best, r.bestFor, r.bestAt, r.bestOutages = atlas.Cheapest(int(r.env.Self), cost), atlas, now, d.outages
 	}
 	d.reviewAt = now + reviewEvery
 	best := Hosts(r.best.Path(int(to)))
@@ -156,9 +159,19 @@ func (r *Router) cost(atlas *Atlas) graph.Cost {
 			return price + 4*convictCost
 		}
 		draw := (uint64(self)<<32 | uint64(to)) * 0x9e3779b97f4a7c15 >> 61
-		return price + min(len(atlas.Neighbours(to)), 10) + int(draw)
+		return price + r.lostPrice(from, to) + min(len(atlas.Neighbours(to)), 10) + int(draw)
 	})
 }
+
+// lostPrice is what a link costs more while an end reports it lost. A liar can only drive paths away from itself.
+func (r *Router) lostPrice(from, to int) int {
+	if r.env.Outages.Down(core.HostID(from), core.HostID(to)) {
+		return lostCost
+	}
+	return 0
+}
+
+func (r *Router) crossesLost(path core.Path) bool { return priceOf(path, r.lostPrice) > 0 }
 
 func priceOf(path core.Path, cost graph.Cost) (total int) {
 	for i := 1; i < len(path); i++ {
