@@ -257,7 +257,9 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	if !c.avoided(path) {
 		c.forget(func(w *way) bool { return c.avoided(w.path) })
 	}
-	c.wayFor(path, now).measure(roundTrip, c.patience(), false, now)
+	w := c.wayFor(path, now)
+	w.fast = fastRate(c.set.env, path)
+	w.measure(roundTrip, c.patience(), false, now)
 	c.Wake()
 }
 

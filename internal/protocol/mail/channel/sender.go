@@ -212,7 +212,7 @@ func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 		w.heardAt = now
 	}
 	w.held = min(time.Duration(len(w.path)-1)*c.set.env.MailHold(), c.patience()/4)
-	w.lag, w.fast = min(c.set.env.MailLag(), c.patience()), isFast(c.set.env, w.path)
+	w.lag, w.fast = min(c.set.env.MailLag(), c.patience()), fastRate(c.set.env, w.path)
 	alone := w.flying == 0 || w.flying+size <= leastWindow
 	for i := range p.segments {
 		s := &p.segments[i]

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// A path gets firstWindow, or leastWindow if another is full. maxWindow is what a relay queues for one destination.
 	leastWindow, firstWindow, maxWindow = maxSegment / 2, 2 * maxSegment, 256 << 10
+	// Once a fast path has answered, its window is at least enough for one part in firstPart of its rate.
+	firstPart = 128
 	// packetCost is about what headers and inclusion proofs add to a packet on a full link. Since a
 	// window counts it, a channel that meets a queue sends fewer and larger packets.
 	packetCost = 300
@@ -50,8 +53,8 @@ type way struct {
 	held time.Duration
 	// lag is what they may add while they put rounds first, by this host's own load. pause is the longest recent wait for an echo.
 	lag, pause time.Duration
-	// fast says that each of its links is declared too fast to keep a queue for long, and that no end reports otherwise.
-	fast bool
+	// fast is the declared bytes a second of its narrowest link, if each is too fast to keep a queue for long, and no end reports otherwise. Or else it is 0.
+	fast int
 
 	// heardAt is the last echo, or when a segment left with none on its way.
 	heardAt, shunnedUntil time.Duration
@@ -84,13 +87,15 @@ func newWay(m *manifest.Manifest, path core.Path, window int, now time.Duration)
 	return w
 }
 
-func isFast(env *core.Env, path core.Path) bool {
+func fastRate(env *core.Env, path core.Path) (rate int) {
 	for i := 1; i < len(path); i++ {
-		if line := env.Manifest().Line(path[i-1], path[i]); line.Rate == 0 || line.Paced() > 0 || env.Outages.Slow[manifest.Between(path[i-1], path[i])] {
-			return false
+		line := env.Manifest().Line(path[i-1], path[i])
+		if line.Rate == 0 || line.Paced() > 0 || env.Outages.Slow[manifest.Between(path[i-1], path[i])] {
+			return 0
 		}
+		rate = min(cmp.Or(rate, math.MaxInt32), int(min(line.Rate/8, math.MaxInt32)))
 	}
-	return true
+	return rate
 }
 
 // segment returns the largest that suits the way. A vote waits behind one on each thin line.
@@ -174,7 +179,7 @@ func (w *way) echoed(serial uint64, roundTrip, patience, now time.Duration) bool
 // Such a host passes all on at once, where a full link trickles, so only as much counts as the pauses bear out.
 // A slow link can pause as long for one packet. Where there may be one, this host's own load must speak for such hubs too.
 func (w *way) waitAtHubs(patience time.Duration) time.Duration {
-	if w.fast {
+	if w.fast > 0 {
 		return 2 * min(w.pause, patience)
 	}
 	return min(2*w.pause, w.lag)
@@ -182,7 +187,8 @@ func (w *way) waitAtHubs(patience time.Duration) time.Duration {
 
 // measure takes a round trip. A queue that was there before the flow came looks like a part of its path, so only so much of that is believed.
 func (w *way) measure(roundTrip, patience time.Duration, alone bool, now time.Duration) {
-	if w.smooth == 0 || w.silent {
+	first := w.smooth == 0 || w.silent
+	if first {
 		w.smooth, w.spread, w.emptyAt = roundTrip, roundTrip/4, now
 	}
 	w.base, w.least = min(cmp.Or(w.base, maxTimeout), roundTrip), min(cmp.Or(w.least, maxTimeout), roundTrip)
@@ -200,5 +206,8 @@ func (w *way) measure(roundTrip, patience time.Duration, alone bool, now time.Du
 	if w.queued == 0 {
 		w.least, w.leastAt = 0, now
 		w.window, w.former = max(w.window, w.former/2), 0 // It was dead, and not full.
+	}
+	if first && w.queued == 0 { // On a long path, doubling would take most of its messages' time.
+		w.window = max(w.window, int(min(float64(w.fast/firstPart)*roundTrip.Seconds(), maxWindow)))
 	}
 }

@@ -1,6 +1,7 @@
 package mailbox_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,9 +9,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var fibre = manifest.Line{Rate: 100_000_000, Delay: 2 * time.Millisecond, HasDelay: true}
+
+// startWatching has hosts report their links.
+func startWatching(w *world) {
+	for _, h := range w.Hosts {
+		h.Do(func(n *node.Node) { n.Watch.Start() })
+	}
+}
 
 // crowdOut has a host's ticks follow each other, and each last for so long, as when votes leave them few slices.
 func crowdOut(h *sim.Host, length time.Duration) {
@@ -64,9 +73,7 @@ func TestIdleSenderKeepsItsRateThroughAHubThatPutsRoundsFirst(t *testing.T) {
 func TestLinkThatIsReportedSlowIsNotTakenForAHub(t *testing.T) {
 	const expiry = 8 * time.Second
 	w := newLines(t, "a-b b-c", fibre)
-	for _, h := range w.Hosts {
-		h.Do(func(n *node.Node) { n.Watch.Start() })
-	}
+	startWatching(w)
 	w.Link(w.Host("b").ID, w.Host("c").ID).BytesPerSecond = 20_000
 	stream(w, expiry, 4000, expiry)
 	w.Run(expiry)
@@ -75,6 +82,31 @@ func TestLinkThatIsReportedSlowIsNotTakenForAHub(t *testing.T) {
 	for _, m := range later {
 		if m.state != mailbox.Consumed && m.state != mailbox.Refused {
 			t.Fatalf("message %d is in state %d", m.sequence, m.state)
+		}
+	}
+}
+
+// Both short paths lead through x. The third has sixteen hops, and a round trip of 2 s.
+func TestFlowSoonTakesALongWayRoundAHubThatDies(t *testing.T) {
+	tooltest.Slow(t)
+	const expiry = 10 * time.Second
+	edges := "a-p p-x x-q q-c p-m m-x x-n n-q a-r1 r15-c"
+	for i := 1; i < 15; i++ {
+		edges += fmt.Sprintf(" r%d-r%d", i, i+1)
+	}
+	w := newLines(t, edges, fibre)
+	for i := 1; i < 15; i++ {
+		w.Link(w.Host(fmt.Sprint("r", i)).ID, w.Host(fmt.Sprint("r", i+1)).ID).Delay = 60 * time.Millisecond
+	}
+	startWatching(w)
+	lade(w)
+	stream(w, 6*time.Second, 3500, expiry)
+	w.Host("x").Crash()
+	stream(w, 15*time.Second, 3500, expiry)
+	w.await(expiry, mailbox.Consumed, w.all()...)
+	for _, m := range w.all() {
+		if took := m.delivered - (m.deadline - expiry); took > 5*time.Second {
+			t.Fatalf("message %d took %v", m.sequence, took)
 		}
 	}
 }
