@@ -27,6 +27,23 @@ func TestHostThatIsRefusedJustAfterItsTurnKeepsNoSlotEmpty(t *testing.T) {
 	}
 }
 
+func TestStandbyThatOnceWaitedInVainStillGivesBackARefusedProposersClaim(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	w.Hosts[1].Do(func(n *node.Node) { _, _ = n.Rounds.ProposeIn(0, w.slot()+1, question("ahead")) })
+	w.Run(3 * period)
+	w.want(round.Saved, w.propose(0), period/2)
+	w.nextSlot()
+	w.Hosts[1].Do(func(n *node.Node) { n.Rounds.ClaimNext(0, "shed") })
+	if _, err := w.try(0, question("shed")); err != nil {
+		t.Fatal(err)
+	}
+	w.nextSlot()
+	if _, err := w.try(0, question("next")); err != nil {
+		t.Errorf("the acting host is told: %v", err)
+	}
+}
+
 func TestRefusedProposerKeepsItsClaimOnlyUntilItsQuestionIsDecided(t *testing.T) {
 	for refused, kept := range map[string]bool{"shed": false, "another": true} {
 		w := worldWithOpeners(t, 0, 1, 2)

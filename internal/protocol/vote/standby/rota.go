@@ -58,7 +58,7 @@ type Rota struct {
 	repeats        pace.Allowance
 	// untold holds the slots that this host has claimed among the openers alone.
 	untold []uint64
-	// waiting is set while a proposal here waits for a slot.
+	// waiting is set while a proposal here waits for any slot.
 	waiting bool
 	// named is the last slot for which a proposal here has waited by name.
 	named uint64
@@ -205,7 +205,7 @@ func (r *Rota) NotMyTurn(number uint64, named bool) string {
 // slots up to this host's own. The latter needs no claim while this host has the authority to itself.
 func (r *Rota) AwaitTurn(wanted uint64) {
 	present, first := r.terms.Present(), FirstClaimable(r.terms.Spec(), r.env.Wall())
-	r.waiting, r.named, r.claimedFor = true, max(r.named, wanted), ""
+	r.waiting, r.named, r.claimedFor = r.waiting || wanted == 0, max(r.named, wanted), ""
 	if wanted == 0 && r.Acting(present) == r.env.Self && r.NotMyTurn(present, false) == "" && r.NotMyTurn(present+1, false) == "" && len(r.claims[r.env.Self].Slots) == 0 {
 		return
 	}
