@@ -3,6 +3,7 @@ package round
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -23,6 +24,8 @@ const (
 	longestVotePercent = 60
 	// Steps that were timed get one part in slackShare more. A forecast has its own slack.
 	slackShare = 16
+	// They may outlast that by as much as they lately have, and by one part in leastSlackShare of the deadline.
+	leastSlackShare = 12
 	// A wave is over once no ballot has come for one part in lullShare of a step.
 	lullShare = 3
 	// luckPercent of their usual time is the least that steps may take.
@@ -40,8 +43,10 @@ func castBy(m *tally.Motion, deadline, heard time.Duration) time.Duration {
 
 // recentRounds is what an opener remembers of an authority's last rounds.
 type recentRounds struct {
-	// steps holds the time from signing to saving, in the last two that were saved. It is 0 where unknown.
+	// steps holds the time from the end of the wait to the saving, in the last two that were saved. It is 0 where unknown.
 	steps [2]time.Duration
+	// overrun is by how much those steps have lately outlasted what was expected of them.
+	overrun time.Duration
 	// heard holds the hosts that replied in its last round, in time or not. It is nil before the first.
 	heard    *wire.Bits
 	openedAt time.Duration
@@ -55,7 +60,9 @@ func (r *recentRounds) missed(host core.HostID) bool {
 	return r.heard != nil && !r.heard.Has(int(host))
 }
 
-func (r *recentRounds) noteSteps(took time.Duration) {
+// noteSteps counts a stall for no more than half of the expected time, and forgets an overrun within some twenty rounds.
+func (r *recentRounds) noteSteps(took, expected time.Duration) {
+	r.overrun = max(min(took-expected, expected/2), r.overrun*7/8)
 	r.steps = [...]time.Duration{took + took/slackShare, r.steps[0]}
 }
 
@@ -82,8 +89,12 @@ type ballotWait struct {
 	openedAt time.Duration
 	// putOff is how long the opening waited for the authority's other hosts to yield.
 	putOff time.Duration
-	// quorumAfter is the round's age when it had a quorum's ballots, or 0. ballotAfter is that at its last ballot.
-	quorumAfter, ballotAfter time.Duration
+	// quorumAfter is the round's age when it had a quorum's ballots, or 0.
+	quorumAfter time.Duration
+	// endedAfter is its age when the wait ended.
+	endedAfter time.Duration
+	// came holds the round's age at each agent's ballot, in order.
+	came []time.Duration
 	// step and flooded are the forecasts of one more step: as this one went, and by floods.
 	step, flooded time.Duration
 	alarm         *core.Alarm
@@ -136,20 +147,23 @@ func (o *opening) leaving(steps time.Duration) time.Duration {
 
 // lastCalls returns until what age a ballot is waited for: from a host that replied in the last round, and from one that did not.
 // The first leaves the later steps their time, and is put off to patient if that has cost a winner. All allow for some delay of the call and of the reply.
-func (o *opening) lastCalls(delay time.Duration) (living, patient, absent time.Duration) {
+func (o *opening) lastCalls(needed int, delay time.Duration) (living, patient, absent time.Duration) {
 	w, heard := &o.wait, o.ballots.Call.HeardBy()
 	usual, ambushed := o.laterSteps()
 	// By then a host has cast its ballot, and a flood has brought it if the tree did not.
 	due := max(castBy(o.motion, o.Deadline, heard), w.quorumAfter) + w.flooded + 2*delay
 	// Those who vote at once are seldom twice as far as the quorum. What comes over a step after a list has leaked past a dropper.
-	wave := min(w.ballotAfter+w.step/lullShare, max(2*w.step, heard+w.step))
+	// A wave only ebbs, so it is over once a lull has brought fewer votes than are still needed.
+	wave := min(w.came[max(0, len(w.came)-needed)]+w.step/lullShare, max(2*w.step, heard+w.step))
 	absent = max(wave, min(due, o.leaving(ambushed)))
 	if w.quorumAfter+usual*luckPercent/100 > o.Deadline { // The round is late in any case, and is of more use with a winner.
 		return max(wave, due), 0, absent
 	}
 	// Ballots that are streaming in get the steps' slack too.
-	streaming := min(w.ballotAfter+o.Deadline/graceShare, o.leaving(usual-usual/(slackShare+1))+o.Deadline/graceShare/2)
-	return max(wave, min(due, max(o.leaving(usual), streaming)), o.leaving(ambushed)), min(due, o.Deadline-w.step), absent
+	streaming := min(w.came[len(w.came)-1]+o.Deadline/graceShare, o.leaving(usual-usual/(slackShare+1))+o.Deadline/graceShare/2)
+	// The steps keep their slack, unless a ballot that was cast at its last moment may still be on the way that the others came by.
+	inTime := min(o.leaving(usual), max(o.leaving(usual+max(o.auth.lately.overrun, o.Deadline/leastSlackShare)), castBy(o.motion, o.Deadline, heard)+w.step))
+	return max(wave, min(due, max(inTime, streaming)), o.leaving(ambushed)), min(due, o.Deadline-w.step), absent
 }
 
 func (o *opening) countOf(members wire.Bits) *tally.Count {
@@ -160,6 +174,11 @@ func (o *opening) countOf(members wire.Bits) *tally.Count {
 		}
 	}
 	return count
+}
+
+// leastToChange returns the fewest more votes that could change a count's result, if so many are missing.
+func (o *opening) leastToChange(count *tally.Count, missing int) int {
+	return 1 + sort.Search(missing-1, func(more int) bool { return o.CouldChange(&o.motion.Question, count, more+1) })
 }
 
 // noteOverrun runs when only a late tally could count the ballots that may decide.
@@ -185,8 +204,9 @@ func (o *opening) awaitsDeciders(members, missing wire.Bits) bool {
 	if o.ballots.Checking { // More have come, and their check ends with another look.
 		return true
 	}
-	living, patient, absent := o.lastCalls(o.env.Overload())
-	cutOff, _, _ := o.lastCalls(0) // Lost links explain such a host's silence better than overload does.
+	needed := o.leastToChange(count, o.Agents(missing))
+	living, patient, absent := o.lastCalls(needed, o.env.Overload())
+	cutOff, _, _ := o.lastCalls(needed, 0) // Lost links explain such a host's silence better than overload does.
 	if age >= living && !o.HasWinner(&o.motion.Question, count) {
 		if o.noteOverrun(); o.wait.patient {
 			living = max(living, patient)

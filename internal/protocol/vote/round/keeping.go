@@ -28,7 +28,8 @@ type keeping struct {
 func (sl *slot) publish(from quorum.Caller, record *tally.Record) {
 	tell := func() {
 		if o := sl.opening; o != nil && o.signed && record.View == 0 && !sl.gone {
-			sl.auth.lately.noteSteps(sl.env.Now() - o.signedAt)
+			expected, _ := o.laterSteps()
+			sl.auth.lately.noteSteps(sl.env.Now()-o.wait.openedAt-o.wait.endedAfter, expected)
 		}
 		sl.auth.decide(record)
 		from.Announce(quorum.OutcomeCall(record))
