@@ -177,15 +177,18 @@ func (sl *slot) closersAreAtIt() bool {
 
 // patience returns how long a closer's step waits before it has replies flooded. No deadline presses it, and floods would take the rounds' room.
 func (sl *slot) patience() time.Duration {
-	if !sl.rationed() && !sl.env.ShortOfCPU() {
+	if !sl.rationed() && !sl.env.ShortOfCPU() && !sl.auth.manyAreBehind() {
 		return 0
 	}
 	return min(sl.Deadline, 2*quorum.Pace(sl.Agreement))
 }
 
-// tire ends the lists of a backlog's closer, which may be nil, once later turns have had their own. All those of a split's last seconds would flood together when it heals.
+// tire ends the lists of a patient closer, which may be nil, soon after its first. Later turns have their own, and all those of a split's last seconds would flood together when it heals.
 func (c *closer) tire() {
-	if c != nil && c.step != nil && c.sl.rationed() && c.sl.env.Now() > c.calledAt+2*c.sl.patience() {
+	if c == nil || c.step == nil {
+		return
+	}
+	if patience := c.sl.patience(); patience > 0 && c.sl.env.Now() > c.calledAt+patience+2*turnLength(c.sl.Agreement) {
 		c.step.Relax()
 	}
 }

@@ -30,6 +30,12 @@ func (s *Service) authoritiesBehind() (count int) {
 	return count
 }
 
+// manyAreBehind reports whether so many authorities have overdue slots that the mesh is short of time, or this host is cut off. Floods mend neither.
+func (s *Service) manyAreBehind() bool {
+	behind := s.authoritiesBehind()
+	return behind > 2 && 2*behind > len(s.authorities)
+}
+
 func (a *authority) hasOverdue() bool {
 	for _, sl := range a.slots {
 		if sl.closing.left {

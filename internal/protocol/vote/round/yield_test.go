@@ -110,3 +110,28 @@ func closeALostPeriodThatNoRoundFollows(t *testing.T, voters int) {
 		t.Errorf("closers began after %v", m.began)
 	}
 }
+
+// They have time to spare themselves, as behind a full hub. Each list has voters flood their replies through it.
+func TestClosersThatHearNoQuorumInManyAuthoritiesSendFewLists(t *testing.T) {
+	tooltest.Slow(t)
+	m := loseRoundsUnder(t, 0, 5, crowd)
+	lists := func() (sum uint64) {
+		for _, h := range m.Hosts {
+			sum += h.Node.Gather.Stats().Retries
+		}
+		return sum
+	}
+	for _, h := range m.Hosts {
+		h.Saturated = false
+	}
+	m.Run(2 * period)
+	closers, before := map[[2]uint64]bool{}, lists()
+	m.tap = func(_ core.HostID, call *quorum.Call) bool {
+		closers[[2]uint64{uint64(call.Slot.Authority), call.Turn}] = true
+		return false
+	}
+	m.Run(5 * period)
+	if sent := lists() - before; len(closers) < crowd || sent > 2*uint64(len(closers)) {
+		t.Errorf("%d closers sent %d lists", len(closers), sent)
+	}
+}
