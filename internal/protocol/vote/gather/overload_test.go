@@ -230,3 +230,35 @@ func (p *poll) timeFirst() time.Duration {
 	p.Run(period)
 	return took
 }
+
+// afterALateBallot has a hub hold or drop one ballot of seven on its way to an overloaded opener, and counts the next round's orders to flood.
+func afterALateBallot(t *testing.T, held time.Duration) int {
+	body := sim.Layout("a-hub hub-far a-v3 a-v4 a-v5 a-v6 a-v7")
+	const hub, far = 1, 2
+	body.Agents, body.Authorities = nil, nil
+	r := &region{t: t, voters: []core.HostID{0, far, 3, 4, 5, 6, 7}}
+	routetest.AddAuthority(&body, 0, r.voters)
+	r.Mesh = newMesh(body, 1)
+	for _, voter := range r.voters {
+		r.Hosts[voter].Node.Gather.Handle(func(in *gather.Incoming) { in.Reply(slices.Clone(in.Payload)) })
+	}
+	r.round(5)
+	r.Hosts[0].Overload = period / 4
+	r.Conduct[hub] = func(_ core.HostID, p *core.Packet) time.Duration {
+		if isReply(p) {
+			return held
+		}
+		return 0
+	}
+	r.round(5)
+	delete(r.Conduct, hub)
+	ordered := floodsInAdvance(r.Hosts[0].Node.Env)
+	r.round(5)
+	return *ordered
+}
+
+func TestOverloadedOpenerHasNoBallotFloodedThatWasOnlyLate(t *testing.T) {
+	if late, lost := afterALateBallot(t, period/2), afterALateBallot(t, routetest.Drop); late > 0 || lost == 0 {
+		t.Errorf("%d calls ordered floods after a late ballot, and %d after a lost one", late, lost)
+	}
+}
