@@ -85,7 +85,8 @@ func (p *Planner) onCut(packet core.Packet) {
 // lost reports whether either end has lately said that a link is down.
 func (p *Planner) lost(a, b int) bool {
 	from, to := core.HostID(a), core.HostID(b)
-	return p.env.Outages.Down(from, to) || len(p.cuts.until) > 0 && p.cuts.until[manifest.Between(from, to)] > p.env.Now()
+	until, told := p.cuts.until[manifest.Between(from, to)]
+	return p.env.Outages.Down(from, to) || told && until > p.env.Now()
 }
 
 func (p *Planner) lostLinks(t *Tree) (count int) {

@@ -77,7 +77,7 @@ func (s *Series) noteLosses(t *tree.Tree) bool {
 
 // SeemsCutOff reports whether lost links leave no good way to a host. It knows that seconds before the watch, but a relay can mislead it.
 func (c *Call) SeemsCutOff(host core.HostID) bool {
-	return c.g.env.Outages.CutOff(host) || c.tree != nil && !c.g.trees.Broken(c.tree) && c.g.trees.Severs(c.tree, int(host))
+	return c.g.env.Outages.CutOff(host) || c.tree != nil && c.g.trees.Severs(c.tree, int(host)) && !c.g.trees.Broken(c.tree)
 }
 
 func (s *Series) unsettled() bool { return s.mended || s.g.env.Now() < s.electorate.unsettledUntil }
