@@ -256,3 +256,11 @@ The others ran as written, on fresh seeds, with 1% loss on links of up to 1 Mbit
 - In `peak-failure` a standby's first tally took up to 4.9 s, and a restarted voter counted within 2.8.
 - `large-utility` held until [the exhausters and the second wave of proofs](regions-played-again.md). The first run proved 48 cheats and missed two, which found LB1. The second proved 49, and missed none.
   Proofs spread within 2.6 and 3.6 s, but for single hosts that still lacked some when the run ended. Some voters were never told of saved rounds. The largest host took 242 and 262 MiB.
+
+## Version 8: the questions
+
+One machine holds one dilated run of 800 hosts at a time, in 5 to 12 minutes. Groups of five machines of 8 cores, at `--dilate 10`, were borrowed to answer these side by side:
+
+1. Does the mesh come back after an attack that it cannot carry, and what keeps it down?
+2. Why are close votes late at the edge, and which messages are given up on an ordinary day?
+3. How does the finished build compare with 90591010 on fresh seeds, in each scenario?

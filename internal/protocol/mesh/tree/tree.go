@@ -112,8 +112,23 @@ func (p *Planner) Suspects() []route.Suspect { return p.suspicion().Suspects() }
 // It keeps to the links of a guide, if one is given, which is another opener's tree.
 // An outgoing opener has no share of the plan, and pays no tolls.
 func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, audience wire.Bits, guide []manifest.Link) *Tree {
-	atlas, self, tolls := p.atlases.Current(), int(p.env.Self), p.tolls[authority]
-	price := p.suspicion().Price(guided(route.Slowed(tolled(atlas, tolls), &p.env.Outages), guide, atlas.Len()))
+	return p.cheapest(p.suspicion().Price(guided(p.plainPrice(authority), guide, p.atlases.Current().Len())), voters, audience)
+}
+
+// Plain returns the tree that Choose would if it suspected nobody.
+func (p *Planner) Plain(authority manifest.AuthorityID, voters []core.HostID, audience wire.Bits) *Tree {
+	return p.cheapest(p.plainPrice(authority), voters, audience)
+}
+
+// Forget ends all suspicion.
+func (p *Planner) Forget() { p.doubts = route.Suspicion{} }
+
+func (p *Planner) plainPrice(authority manifest.AuthorityID) graph.Cost {
+	return route.Slowed(tolled(p.atlases.Current(), p.tolls[authority]), &p.env.Outages)
+}
+
+func (p *Planner) cheapest(price graph.Cost, voters []core.HostID, audience wire.Bits) *Tree {
+	atlas, self := p.atlases.Current(), int(p.env.Self)
 	wanted := route.SetOf(voters)
 	for host := range audience.All() {
 		wanted.Add(host)

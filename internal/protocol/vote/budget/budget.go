@@ -29,6 +29,8 @@ type Budget struct {
 	saved float64
 	// easy is the most demand that has been carried with time to spare twice running, and justCarried what the last review saw so.
 	easy, justCarried float64
+	// retried says that a cut has been undone on the strength of that, so that it counts no more until it is shown again.
+	retried bool
 	// proven is the largest share that has lately been saved.
 	proven float64
 	// steady counts the reviews since most rounds last missed.
@@ -105,6 +107,13 @@ func (b *Budget) Share() float64 {
 		return 1
 	}
 	return min(b.room()/max(b.demand.share(aboutNow), leastShare), 1)
+}
+
+// Relieve is told that an attack has ended. What rounds have shown under it no longer holds, and its overdue slots get what new rounds leave.
+func (b *Budget) Relieve() {
+	b.capacity, b.retried, b.limitedUntil, b.env.LoadUntil[core.Short] = max(b.capacity, 1), false, 0, 0
+	b.running, b.owed, b.excused, b.draining, b.pressed = nil, nil, nil, false, false
+	b.schedule()
 }
 
 // Voting reports whether a round is running, or one is likely to open within a third of its deadline.

@@ -26,7 +26,7 @@ const (
 func (b *Budget) limited() bool { return b.env.Now() < b.limitedUntil }
 
 // wasEasy reports whether about the present demand has been carried with time to spare.
-func (b *Budget) wasEasy() bool { return b.easy*nudge*nudge >= b.demand.unit() }
+func (b *Budget) wasEasy() bool { return !b.retried && b.easy*nudge*nudge >= b.demand.unit() }
 
 // estimate moves the capacity and the debt by how some rounds went.
 func (b *Budget) estimate(s sample) {
@@ -46,7 +46,9 @@ func (b *Budget) estimate(s sample) {
 		b.capacity = min(max(b.roomFor(s), 1), ample)
 		if s.needs < toleratedTime {
 			b.justCarried = b.demand.sum(b.justOpened)
-			b.easy = max(b.easy, min(carriedBefore, b.justCarried))
+			if carried := min(carriedBefore, b.justCarried); carried > 0 && (b.retried || carried > b.easy) {
+				b.easy, b.retried = carried, false
+			}
 		}
 	}
 }
@@ -78,7 +80,7 @@ func (b *Budget) adjust(s sample) {
 	}
 	switch {
 	case b.steady >= retryAfter && b.wasEasy() && b.capacity < 1:
-		b.capacity, b.easy, b.limitedUntil = 1, 0, 0
+		b.capacity, b.retried, b.limitedUntil = 1, true, 0
 	case s.typical.debt > 0 && s.needs < wantedTime: // Fewer rounds were opened, and their closers may have had little left to do.
 	case !s.full:
 		b.growTo(max(b.roomFor(s), min(b.capacity, s.load)))

@@ -271,6 +271,9 @@ func (c *Call) deliver(from core.HostID, payload []byte) {
 
 func (g *Gatherer) takeLone(origin core.HostID, came core.Path, data []byte) {
 	if l, err := DecodeLoneReply(data); err == nil {
+		if came != nil {
+			g.takeSounding(origin, l.Tag)
+		}
 		if c := g.calls[l.Tag]; c != nil && c.request.OnHint != nil {
 			c.request.OnHint(l.Hint)
 		}

@@ -52,6 +52,8 @@ type CallMessage struct {
 	ReadyBy time.Duration
 	// Attacked says that relays have lately spoilt a tree of the authority's.
 	Attacked bool
+	// Sounding says that the audience is only to answer, at once and up the tree.
+	Sounding bool
 	Expect   Template
 	Payload  []byte
 }
@@ -73,6 +75,7 @@ func (c *CallMessage) Encode() []byte {
 	w.Bool(c.Wide)
 	putSpan(&w, c.ReadyBy)
 	w.Bool(c.Attacked)
+	w.Bool(c.Sounding)
 	w.Text(string(c.Expect.Purpose))
 	w.Bytes(c.Expect.Prefix)
 	w.Bytes(c.Payload)
@@ -85,7 +88,7 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
 		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Set(manifest.MaxHosts), Term: r.Uint(),
-		FloodAll: r.Bool(), Flood: r.Set(manifest.MaxHosts), Wide: r.Bool(), ReadyBy: readSpan(r), Attacked: r.Bool(),
+		FloodAll: r.Bool(), Flood: r.Set(manifest.MaxHosts), Wide: r.Bool(), ReadyBy: readSpan(r), Attacked: r.Bool(), Sounding: r.Bool(),
 		Expect:  Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
 	}

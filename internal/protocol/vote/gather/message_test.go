@@ -14,7 +14,7 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 		Incarnation: core.Incarnation{Number: 2, Nonce: 9}, Number: 5, Ends: 4, Lasts: 100 * time.Millisecond, Attempt: 1,
 		Audience: []byte{8}, Flood: []byte{8}, ReadyBy: 40 * time.Millisecond, Payload: []byte("hi"),
 	}
-	if got := hex.EncodeToString(call.Encode()); got != "010200000000000000090504000064010208000002080028000000026869" {
+	if got := hex.EncodeToString(call.Encode()); got != "01020000000000000009050400006401020800000208002800000000026869" {
 		t.Errorf("call is %s", got)
 	}
 	reply := LoneReply{Manifest: 1, Incarnation: core.Incarnation{Number: 3, Nonce: 7}, Entry: Entry{Tag: call.Tag(), Held: 3 * time.Millisecond, Data: []byte("ok")}}

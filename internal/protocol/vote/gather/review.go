@@ -47,6 +47,7 @@ type electorate struct {
 	futility       futility
 	loan           loan
 	whereabouts
+	soundings
 	// missed holds the voters that the last tree did not bring. stranded says that some may have no way but through a removed host.
 	missed   wire.Bits
 	stranded bool
@@ -184,7 +185,7 @@ func (c *Call) review() {
 	e := c.series.electorate
 	c.g.env.Log.Debug("replies are reviewed", "authority", e.authority, "step", c.step, "tree", c.tree != nil, "flooded", c.message.FloodAll,
 		"wide", c.afar.Count(), "lists", c.message.Attempt, "after", c.lasted, "routed", c.routed.Count(), "heard", c.heard.Count(), "overload", c.g.env.Overload())
-	if c.tree == nil || c.g.trees.Excuses(c.tree) {
+	if c.tree == nil || c.g.trees.Excuses(c.tree) || c.series.began < e.clearAt {
 		return
 	}
 	if c.step == 0 {
@@ -225,6 +226,7 @@ func (c *Call) review() {
 	if (e.flooding || c.slowed) && (!c.series.strained || 2*len(c.routedAt) < c.quorum()) {
 		e.attackedUntil = c.g.env.Now() + attackMemory
 	}
+	e.treeFailed = e.treeFailed || !c.isQuorum(c.routed)
 	c.reviewLoan()
 	c.reviewResent(resent)
 	e.stranded = c.stranded || silenceCounts && c.heard.Count()+c.spared.Count() < len(c.voters)

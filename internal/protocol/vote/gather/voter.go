@@ -120,6 +120,11 @@ func (g *Gatherer) hear(p core.Packet) {
 		return
 	}
 	in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age, route: p.Up, widened: m.widens(g.env.Self)}
+	if m.Sounding {
+		heard.in = in
+		in.SendBy(in.route, nil)
+		return
+	}
 	// If only a list gets here, the tree is broken.
 	in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.Attempt > 0
 	if in.route == nil && !in.mustFlood {
