@@ -47,6 +47,9 @@ func (s *Session) Operate(ctx context.Context, c Command) (sent bool, err error)
 			if err != nil {
 				return err
 			}
+			if brief := time.Now().Add(briefHail); p.seemsDead() && brief.Before(deadline) { // A direct operate works without its answer.
+				deadline = brief
+			}
 			sent = function != dnp3.Select
 			a, err := p.askUntil(ctx, deadline, function, objects)
 			if err != nil {

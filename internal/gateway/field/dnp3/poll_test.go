@@ -291,7 +291,6 @@ func TestDeadOutstationOnASlowLineHoldsUpNoOtherForItsTimeout(t *testing.T) {
 
 func TestDirectTripsToADeadOutstationHoldUpNoOtherForItsTimeout(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "LG8", "is held up")
 	wantNoneHeldUp(t, "direct_operate = true", true)
 }
 
