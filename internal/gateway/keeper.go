@@ -20,6 +20,8 @@ const (
 	shedWait, startWait, closeWait = 400 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// renewWait is the longest that such a command holds its device's line for a new answer. Polls wait meanwhile, and it needs fresh ones.
 	renewWait = 1500 * time.Millisecond
+	// recordWait is the longest that a step's trip waits for the disk.
+	recordWait = 250 * time.Millisecond
 	// justNow is how old that answer may be when the command leaves.
 	justNow = time.Second
 )
@@ -157,11 +159,17 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 	}
 	to, value := a.o.commandFor(a.Task)
 	var expires time.Time
-	var repeats bool
+	var repeats, announced bool
 	a.locked(func() {
-		expires, repeats = a.Expires, a.o.Repeats(a.view(a.o))
-		a.o.Begin(a.Command)
+		v := a.view(a.o)
+		a.o.Begin(a.Command, v)
+		expires, repeats, announced = a.Expires, a.o.Repeats(v), a.Leaving
 	})
+	if announced && a.disk.trouble() == nil {
+		brief, cancel := context.WithTimeout(ctx, recordWait)
+		_ = a.disk.sync(brief) // No fault of the disk stops a trip.
+		cancel()
+	}
 	if a.Closes {
 		if err := a.disk.sync(ctx); err != nil {
 			return field.NotSent(fmt.Errorf("a close must be on record first: %w", err))

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -262,11 +263,45 @@ func TestPersonsCloseOutlastsAnEditOfTheBreakersPoints(t *testing.T) {
 }
 
 func TestTripThatLeftJustBeforeACrashIsStillTheOrders(t *testing.T) {
-	tooltest.ExpectFailure(t, "LW3", "it was moved by")
 	onTable(t, tabled, func(b *bench) {
 		b.rotate(ours)
 		b.restart(second)
 		time.Sleep(second)
 		b.wantMover(switchgear.ByStep)
+	})
+}
+
+func TestCrewsOpeningAfterACrashDoesNotPassForATripThatNeverLeft(t *testing.T) {
+	for name, before := range map[string]func(*bench){
+		"a refusal":   func(b *bench) { b.with(func() { b.answer = field.ErrRefused }) },
+		"a dead line": func(b *bench) { b.with(func() { b.answer = field.ErrNotSent }) },
+	} {
+		for after := 300 * time.Millisecond; after < second; after += 130 * time.Millisecond {
+			t.Run(fmt.Sprint(name, "/", after), func(t *testing.T) {
+				onTable(t, tabled, func(b *bench) {
+					before(b)
+					b.rotate(ours)
+					time.Sleep(after)
+					b.stop()
+					b.set("position", 1)
+					b.restart(second)
+					time.Sleep(second)
+					b.wantMover(switchgear.UnknownHand)
+				})
+			})
+		}
+	}
+}
+
+func TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.with(func() { b.diskDelay = time.Hour })
+		b.rotate(ours)
+		b.want(recordWait+10*time.Millisecond, "trip=1", "")
+	})
+	onBench(t, declared, func(b *bench) {
+		b.with(func() { b.diskDelay = time.Hour })
+		b.automatic("shed", "30")
+		b.want(0, "trip=1", "")
 	})
 }

@@ -251,6 +251,7 @@ func (o *output) resume(kept stored, permitHolds bool) {
 	for _, t := range o.Tasks {
 		if was := kept.Tasks[keyOf(t.Order)]; was != nil && was.Kind == t.Kind && was.To == t.To {
 			t.Stage, t.Lowered, t.Accepted, t.Undone, t.LockedOut, t.Trouble = was.Stage, was.Lowered, was.Accepted, was.Undone, was.LockedOut, was.Trouble
+			t.Leaving = was.Leaving
 		}
 	}
 }

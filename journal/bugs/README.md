@@ -1223,7 +1223,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LG5](LG5-shed-lowers-a-level-above-its-top.md) | A shed lowered a level from 120 to 30 | fixed |
 | [LG6](LG6-far-agent-that-reads-orders-never-gets-a-slot.md) | A far agent that read orders never got a slot | fixed |
 | [LG7](LG7-outstation-shows-an-unseen-feeder-as-closed.md) | The outstation showed an open feeder as closed | fixed |
-| [LG8](LG8-dead-outstation-held-up-its-neighbour.md) | A dead DNP3 outstation held up its neighbour's trip | open |
+| [LG8](LG8-dead-outstation-held-up-its-neighbour.md) | A dead DNP3 outstation held up its neighbour's trip | fixed |
 | [LN1](LN1-desk-loses-a-feeder-that-leaves-the-table.md) | A desk lost count of a shed feeder that had left the table, or was rewired | fixed |
 | [LN2](LN2-rotation-sheds-a-reserve.md) | A rotation tripped a reserve that a sag had just closed | fixed |
 | [LN3](LN3-reopened-feeder-leaves-the-screen-calm.md) | A shed feeder that protection had reopened left the screen calm | fixed |
@@ -1259,7 +1259,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LT4](LT4-half-a-round-trip-is-halved-again.md) | A delay under "one way = RTT/2" was halved | fixed |
 | [LW1](LW1-reserve-stays-closed-after-a-dead-line.md) | A reserve stayed closed after a dead line | fixed |
 | [LW2](LW2-unwatched-close-counts-as-after-the-order.md) | A close that nobody saw was said to have come after the order | fixed |
-| [LW3](LW3-crash-at-a-trip-sheds-one-too-many.md) | A gateway that crashes at a trip makes the order shed one feeder too many | open |
+| [LW3](LW3-crash-at-a-trip-sheds-one-too-many.md) | A gateway that crashes at a trip makes the order shed one feeder too many | fixed |
 | [LW4](LW4-ended-marks-of-a-renamed-feeder-come-back.md) | A renamed feeder's ended marks came back at a blank desk | fixed |
 | [LW5](LW5-sound-close-is-called-a-trip.md) | A sound close was called a trip by protection | fixed |
 | [MV2](MV2-gap-vouches-for-an-old-message.md) | "open" followed "close" after a receiver had moved away and back | fixed |

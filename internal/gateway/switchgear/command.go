@@ -193,8 +193,10 @@ func (o *Output) Allowed(c Command, v View) bool {
 }
 
 // Begin notes that a command may leave from now on.
-func (o *Output) Begin(c Command) {
+func (o *Output) Begin(c Command, v View) {
 	t := c.Task
+	// A trip that has failed before may well fail again, and a crew's opening would then pass for it.
+	t.Leaving = t.Leaving || t.stepTrips() && o.inLine(t) && o.Sense == Contact && o.readsClosed(v)
 	o.command, o.unarmed, o.left = t, o.armed, time.Time{}
 	if t.before = t.Stage; t.Stage == Due {
 		t.Stage, t.Lowered = Sent, c.Closes
@@ -219,6 +221,7 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 	if result == Untouched || result == NoNews {
 		if t.failed = v.Now; begun {
 			t.Stage, t.Lowered, o.armed = t.before, false, o.unarmed
+			t.Leaving = t.Leaving && t.before != Due
 		}
 		return
 	}

@@ -176,6 +176,8 @@ type Task struct {
 	// Lowered is set if its command was one that closes, and Accepted once the device or broker has accepted one.
 	Lowered  bool `json:"lowered,omitempty"`
 	Accepted bool `json:"accepted,omitempty"`
+	// Leaving is set while a step's first trip is on its way, or may have been carried out with no answer.
+	Leaving bool `json:"leaving,omitempty"`
 	// Undone is set once people have undone it, as they were free to.
 	Undone bool `json:"undone,omitempty"`
 	// LockedOut is set if it is a close that a lockout has barred.

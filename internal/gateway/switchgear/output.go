@@ -297,6 +297,7 @@ func (o *Output) Observe(v View) {
 		if pulsed := o.Once && t.Stage == Done && r.Known && r.Level < t.To && r.Taken.Sub(t.sent) < o.Within; pulsed {
 			t.Stage = Sent
 		}
+		t.Leaving = t.Leaving && (t == o.command || o.moving != nil || !r.Known)
 		t.Undone = t.Undone || (t.Stage == Done && r.Known && !o.shows(t, r) && o.free(t, v))
 	}
 }

@@ -58,7 +58,7 @@ func (o *Output) FreeOfSteps(r Reading, now time.Time) bool {
 	return o.Untripped(r, now) && !slices.ContainsFunc(o.Tasks, o.stepMayTrip) && (r.Known && r.Level == Closed || o.StepHold() == nil)
 }
 
-// TripsToStore returns what a later process may rely on. No trip waits for the disk, so one that is due may leave before a crash.
+// TripsToStore returns what a later process may rely on. No trip waits long for the disk, so one that is due may leave before a crash.
 func (o *Output) TripsToStore(stopping bool) Trips {
 	due := slices.ContainsFunc(o.Tasks, func(t *Task) bool { return t.Stage != Done && o.stepMayTrip(t) })
 	return Trips{Spent: o.tripsSpent() && (stopping || !due), Newest: o.Trips.Newest}
