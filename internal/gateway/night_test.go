@@ -86,7 +86,6 @@ func TestRotationBesideGatewaysOfVersion7OpensNothingForAFeederThatCannotClose(t
 
 func TestDeskThatWasOffWhileAllClocksRanAheadGivesOrdersOnceTheyAreRight(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "LN11", "its order fails: the voters have not agreed")
 	var err error
 	onNight(t, 1, nil, func(n *night) {
 		away, other := n.centres[0], n.centres[1]

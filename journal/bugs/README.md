@@ -1232,7 +1232,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN6](LN6-screen-keeps-a-state-that-has-ended.md) | The screen kept three states that were false or had ended | fixed |
 | [LN9](LN9-rotation-beside-version-7-opens-one-too-many.md) | Beside a gateway of version 7, a rotation opens a feeder for one that cannot close | open |
 | [LN10](LN10-late-opening-is-blamed-on-protection.md) | An opening long after a close was blamed on protection | fixed |
-| [LN11](LN11-desk-that-missed-fast-clocks-gives-no-order.md) | A dispatcher's host that was off while all clocks ran ahead could give no order | open |
+| [LN11](LN11-desk-that-missed-fast-clocks-gives-no-order.md) | A dispatcher's host that was off while all clocks ran ahead could give no order | fixed |
 | [LN12](LN12-renamed-and-rewired-feeder-reads-closed.md) | A shed feeder that was renamed and rewired was taken for closed | fixed |
 | [LN13](LN13-edit-forgets-a-persons-close.md) | An edit of a breaker's points forgot that a person had closed it | fixed |
 | [LN14](LN14-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |

@@ -149,29 +149,35 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 	for _, m := range slices.SortedFunc(slices.Values(steps), func(a, b *step.Motion) int { return cmp.Compare(a.Slot, b.Slot) }) {
 		if m.Opened.Sub(now) > farAhead {
 			d.passedOver = now
-			d.early.keep(m.Slot, m.Opened, func(now time.Time) { d.Saved(now, m) })
+			d.early.keep(m.Slot, retry{m.Opened, m, func(now time.Time) { d.Saved(now, m) }})
 			continue
 		}
-		if d.ahead(now) && m.After >= d.Standing.Slot && d.Table.Check(m, &d.ledger) == nil { // It knew the standing step, so it is the later.
-			d.forgetFuture(now)
-		}
-		// Voters that check nothing could save anybody's order, which this host would then carry out in its own name.
-		if d.ledger.Add(d.Table, m); d.Table.Check(m, &d.ledger) == nil {
-			d.take(m, d.Table, now)
-		} else if then := d.tableOf(m); then.Check(m, &d.ledger) == nil {
-			d.take(m, then, now)
-		} else if then.Check(withTrips(*m, nil), &d.ledger) == nil {
-			// A table is dated when it is drafted, and comes into force later. The step's order has replaced the last all the same,
-			// and what no gateway reports on may have opened.
-			d.take(withTrips(*m, slices.DeleteFunc(slices.Clone(m.Open), func(at int) bool { return !d.unseen(at, now) })), then, now)
-		}
+		d.admit(m, now)
 	}
+	d.takeStepOfFastClocks(now)
 	for _, m := range steps {
 		if d.step(m.Slot) != nil {
 			d.rebook(d.step(m.Slot))
 		}
 	}
 	d.observe(d.Table.Feeders, now)
+}
+
+// admit takes a saved step as far as a table allows it, whatever its date.
+func (d *Desk) admit(m *step.Motion, now time.Time) {
+	if d.ahead(now) && m.After >= d.Standing.Slot && d.Table.Check(m, &d.ledger) == nil { // It knew the standing step, so it is the later.
+		d.forgetFuture(now)
+	}
+	// Voters that check nothing could save anybody's order, which this host would then carry out in its own name.
+	if d.ledger.Add(d.Table, m); d.Table.Check(m, &d.ledger) == nil {
+		d.take(m, d.Table, now)
+	} else if then := d.tableOf(m); then.Check(m, &d.ledger) == nil {
+		d.take(m, then, now)
+	} else if then.Check(withTrips(*m, nil), &d.ledger) == nil {
+		// A table is dated when it is drafted, and comes into force later. The step's order has replaced the last all the same,
+		// and what no gateway reports on may have opened.
+		d.take(withTrips(*m, slices.DeleteFunc(slices.Clone(m.Open), func(at int) bool { return !d.unseen(at, now) })), then, now)
+	}
 }
 
 func (d *Desk) tableOf(m *step.Motion) *step.Table {
@@ -266,6 +272,25 @@ func (d *Desk) hiddenStep() uint64 {
 		}
 	}
 	return 0
+}
+
+// takeStepOfFastClocks takes the hidden step if it lies ahead of most gateways' clocks too. It was then saved while all ran ahead,
+// and the voters hold every other until one has named it.
+func (d *Desk) takeStepOfFastClocks(now time.Time) {
+	m := d.early.retries[d.hiddenStep()].step
+	if m == nil || m.Opened.Sub(now) <= farAhead || d.Standing.After >= m.Slot {
+		return
+	}
+	tellers := 0
+	for _, h := range d.reports {
+		if h.step == m.Slot && m.Opened.Sub(h.sent) > farAhead {
+			tellers++
+		}
+	}
+	if 2*tellers > len(d.Table.AllGateways()) {
+		delete(d.early.retries, m.Slot)
+		d.admit(m, now)
+	}
 }
 
 // forgetFuture drops what was saved while all clocks ran ahead, and would outrank every true step. Its order lapses.

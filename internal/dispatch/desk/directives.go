@@ -25,7 +25,7 @@ type told struct {
 // Directed takes a saved directive that a table allows, in any order and any number of times.
 func (d *Desk) Directed(given *step.Directive, now time.Time) {
 	if d.Board.Add(given, now); given.Opened.Sub(now) > farAhead {
-		d.early.keep(given.Slot, given.Opened, func(now time.Time) { d.Directed(given, now) })
+		d.early.keep(given.Slot, retry{opened: given.Opened, do: func(now time.Time) { d.Directed(given, now) }})
 	}
 	d.ledger.AddDirective(given)
 	d.PastRead = d.PastRead || given.Do == step.Recap && given.Opened.After(d.started)

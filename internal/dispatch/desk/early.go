@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
 
 // mostEarly bounds the tallies that wait for the clock. It is more than an hour's.
@@ -18,14 +20,16 @@ type early struct {
 
 type retry struct {
 	opened time.Time
-	do     func(now time.Time)
+	// step is nil for a directive.
+	step *step.Motion
+	do   func(now time.Time)
 }
 
-func (e *early) keep(slot uint64, opened time.Time, do func(now time.Time)) {
+func (e *early) keep(slot uint64, r retry) {
 	if e.retries == nil {
 		e.retries = map[uint64]retry{}
 	}
-	if e.retries[slot] = (retry{opened, do}); len(e.retries) > mostEarly {
+	if e.retries[slot] = r; len(e.retries) > mostEarly {
 		delete(e.retries, slices.Min(slices.Collect(maps.Keys(e.retries))))
 	}
 }

@@ -105,6 +105,7 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		}
 	}
 	d.keep(h, own)
+	d.takeStepOfFastClocks(now)
 	d.observe(own, now)
 }
 
