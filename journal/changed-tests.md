@@ -669,3 +669,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The schedules' judge of an agent's order | A named slot changes no rank across a decision that names none, as in [LP3](bugs/LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | It demands the order of arrival there, where it demanded the reverse. A second reader has since agreed |
 | `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow` | A letter counts as taken when `Send` takes it. It needed a receipt too, which a new disk now withholds | It follows every letter that it did, and more. A second reader has since agreed |
 | `TestMessagesOnAThinLineLeaveMostRoundsTimeToSpare` | It is new, for [KL1](bugs/KL1-slow-steps.md), and demands three quarters of its rounds in time | No older test is weaker. `TestMessagesOnAThinLineMakeNoRoundLate` demands all, and is expected to fail |
+| The desk's stand-in gateways, and the nights' reports of version 7 | The first say `explains`, as gateways do, and the second do not | As strict. No story or judge changed |

@@ -73,7 +73,6 @@ func TestNoBreakerMovesWronglyAndNoShedIsMissedInSilenceOnDrawnNights(t *testing
 
 func TestRotationBesideGatewaysOfVersion7OpensNothingForAFeederThatCannotClose(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "LN9", "C: a trip with enough off")
 	onNight(t, 1, kindsNamed(t, "old-reports"), func(n *night) {
 		y := n.yards[0]
 		n.sign(func(b *manifest.Body) { b.Feeders[0] = rowOf(n.breakers[0], false) })

@@ -222,6 +222,7 @@ func (y *nightYard) send(to string, payload []byte) error {
 // asVersion7 takes from a report's breakers what that release does not tell.
 func asVersion7(payload []byte) []byte {
 	r := tooltest.Must(report.Decode(payload))
+	r.Explains = false
 	for i, b := range r.Breakers {
 		if o := b.Order; o != nil {
 			b.Order = &report.Order{

@@ -244,7 +244,7 @@ func (g *Gateway) readers() []string {
 func (g *Gateway) report() *report.Report {
 	r := &report.Report{Sent: g.clock.Own(), WatchOnly: g.mesh.WatchOnly, Differs: g.differs, Steps: map[string]uint64{}, Orders: map[string]uint64{}}
 	r.Signs, r.Sheds, r.Words, r.Counted = true, g.sheds(), map[string]*step.Word{}, map[string][]int{}
-	r.Boards = g.boards()
+	r.Explains, r.Boards = true, g.boards()
 	for authority, f := range g.feeders {
 		if w := g.wordIn(authority); w != nil {
 			r.Words[authority] = w

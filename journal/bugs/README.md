@@ -1230,7 +1230,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN4](LN4-clock-cuts-a-stage-short.md) | A wrong clock cut the pause between two stages short | fixed |
 | [LN5](LN5-orders-fail-after-clocks-go-back.md) | New orders were passed over or held after all clocks went back | fixed |
 | [LN6](LN6-screen-keeps-a-state-that-has-ended.md) | The screen kept three states that were false or had ended | fixed |
-| [LN9](LN9-rotation-beside-version-7-opens-one-too-many.md) | Beside a gateway of version 7, a rotation opens a feeder for one that cannot close | open |
+| [LN9](LN9-rotation-beside-version-7-opens-one-too-many.md) | Beside a gateway of version 7, a rotation opens a feeder for one that cannot close | fixed |
 | [LN10](LN10-late-opening-is-blamed-on-protection.md) | An opening long after a close was blamed on protection | fixed |
 | [LN11](LN11-desk-that-missed-fast-clocks-gives-no-order.md) | A dispatcher's host that was off while all clocks ran ahead could give no order | fixed |
 | [LN12](LN12-renamed-and-rewired-feeder-reads-closed.md) | A shed feeder that was renamed and rewired was taken for closed | fixed |

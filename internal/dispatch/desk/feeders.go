@@ -46,6 +46,8 @@ type feeder struct {
 	spared, permit bool
 	// bar is why the order could not close it now, if that is known.
 	bar string
+	// explained is set unless its gateway is too old to say.
+	explained bool
 	// seen is set if a gateway says where it stands, closer if that is the one that can close it, and watchOnly if it only pretends.
 	seen, closer, watchOnly bool
 	// mayOpen is set while its trip is awaited, even if that has been taken back.
@@ -75,8 +77,11 @@ func (f *feeder) kept() bool { return f.turn.wanted() || f.again }
 
 // swaps reports whether a feeder is spared and can come back, so that another is to take its place first.
 func (f *feeder) swaps() bool {
-	return f.spared && f.state == off && f.bar == "" && f.turn.Owed.IsZero()
+	return f.spared && f.state == off && f.bar == "" && f.turn.Owed.IsZero() && !f.closesFirst()
 }
+
+// closesFirst reports whether only a try can show that a feeder comes back, so that none is opened to relieve it until it has.
+func (f *feeder) closesFirst() bool { return f.seen && !f.explained }
 
 // counts reports whether its load stays off, towards the amount.
 func (f *feeder) counts() bool { return f.stays && !f.swaps() }
@@ -114,6 +119,7 @@ func (d *Desk) look(at int, drill bool, began, now time.Time) *feeder {
 		f.load, f.permit, f.seen, f.closer = d.load(at, s.MW), s.Permit, true, s.closer
 		f.unmoved, f.bar = s.Alarm == "missed" || s.Alarm == "held_back", d.barOf(f, s, began, now)
 		f.overruled, f.cameBack = s.closer && s.ClosedByAPerson(began), s.Order != nil && s.Order.CameBack
+		f.explained = s.explains
 		f.watchOnly = s.watchOnly && (t.WatchOnly || !t.isOff())
 		f.judge(s, d.stepOrder(s), drill)
 		f.judgeRelease(s, d.stepOrder(s))

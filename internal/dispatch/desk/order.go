@@ -197,6 +197,8 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	relief := pick(waiting, int64(p.order.KW), math.MaxInt64)
 	warn(rotates && (usualKW(relief...) > room || slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) > room })),
 		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.rights.LimitKW))
+	warn(rotates && slices.ContainsFunc(slices.Concat(open, keep, waiting), (*feeder).closesFirst),
+		"gateways of version 7 do not say whether a feeder can come back, so a rotation closes theirs some seconds before it opens the next")
 	due := where(keep, func(f *feeder) bool { return p.due(f) && f.bar == "" })
 	warn(len(due) > 0 && !p.down(), "these stay off only until the next in line can take their place, after any stages: %s", names(due))
 	warn(len(blind) > 0, "no gateway has reported on %d of the feeders to open", len(blind))

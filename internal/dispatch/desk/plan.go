@@ -199,6 +199,8 @@ func (p *planner) next() moves {
 	if p.descending() {
 		due = where(due, func(f *feeder) bool { return !f.Ordered }) // One that has become exempt waits for nothing.
 	}
+	// A relief that has opened is for the others.
+	due = append(where(due, func(f *feeder) bool { return !f.closesFirst() }), where(due, (*feeder).closesFirst)...)
 	release := spare(due, p.surplusKW())
 	if len(release) == 0 {
 		release = p.stage(p.unneeded())

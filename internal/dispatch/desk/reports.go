@@ -30,9 +30,9 @@ type heard struct {
 	watchOnly, sheds bool
 	refused, differs string
 	breakers         map[int]*report.Breaker
-	// elder is set if it is of version 6.
-	elder   bool
-	counted []int
+	// elder is set if it is of version 6, and explains if it says why a breaker could not close.
+	elder, explains bool
+	counted         []int
 	// word is its newest, or nil. believed is the verdict of the table judgedBy on that.
 	word     *step.Word
 	judgedBy *step.Table
@@ -85,7 +85,7 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		from: from, at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly, sheds: r.Sheds,
 		differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
 	}
-	h.elder, h.counted = !r.Signs, bounded(r.Counted[d.Table.Authority])
+	h.elder, h.explains, h.counted = !r.Signs, r.Explains, bounded(r.Counted[d.Table.Authority])
 	if w := r.Words[d.Table.Authority]; w != nil && len(w.Feeders) <= len(own) {
 		h.word = w
 	} else if last := d.reports[from]; last != nil { // A standby may run as the same agent.

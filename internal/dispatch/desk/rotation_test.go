@@ -76,3 +76,21 @@ func TestRotationThatFitsInNoMotionKeepsItsOrderAndNeedsAttention(t *testing.T) 
 	w.run(10*time.Minute, w.within(20, 20))
 	w.wantView(0, 20, 20, "off for too long: f0, f1")
 }
+
+func TestRotationGoesOnBesideGatewaysOfVersion7AndAFeederThatCannotClose(t *testing.T) {
+	w := newWorld(t, 100, tens(8)...)
+	for _, g := range w.gateways {
+		g.lie = func(r *report.Report) { r.Explains = false }
+	}
+	w.breakers[0].unguarded = true
+	w.report()
+	if notes := strings.Join(w.order(0, 30, time.Minute).GetWarnings(), "\n"); !strings.Contains(notes, "version 7") {
+		t.Errorf("the plan notes %q", notes)
+	}
+	w.run(10*time.Minute, w.within(20, 30))
+	for _, b := range w.breakers[1:] {
+		if len(b.moves) < 2 {
+			t.Errorf("the mesh has switched %s at %v", b.Name, b.moves)
+		}
+	}
+}

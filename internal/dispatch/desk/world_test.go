@@ -322,7 +322,7 @@ func (w *world) report() {
 	for i, g := range w.gateways {
 		r := &report.Report{Sent: w.now, Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
 		if !g.elder {
-			r.Boards = w.boardOf(g)
+			r.Explains, r.Boards = true, w.boardOf(g)
 			r.Signs, r.Counted, r.Words = true, map[string][]int{"north": dropped}, map[string]*step.Word{"north": w.wordOf(i)}
 		}
 		for _, b := range w.breakers[i*perGateway : min(len(w.breakers), (i+1)*perGateway)] {

@@ -67,6 +67,8 @@ type Report struct {
 	RefusedIn []string `json:"refusedIn,omitempty"`
 	// Signs is set by every gateway after version 6. Only those send Words, Counted and Untripped, and read a step with words.
 	Signs bool `json:"signs,omitempty"`
+	// Explains is set by every gateway after version 7. Only those say why a breaker could not close.
+	Explains bool `json:"explains,omitempty"`
 	// Sheds is set while a step may have one of its breakers off.
 	Sheds bool `json:"sheds,omitempty"`
 	// Words holds its word in each authority on its own feeders that no step has off.
