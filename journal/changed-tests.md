@@ -670,3 +670,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow` | A letter counts as taken when `Send` takes it. It needed a receipt too, which a new disk now withholds | It follows every letter that it did, and more. A second reader has since agreed |
 | `TestMessagesOnAThinLineLeaveMostRoundsTimeToSpare` | It is new, for [KL1](bugs/KL1-slow-steps.md), and demands three quarters of its rounds in time | No older test is weaker. `TestMessagesOnAThinLineMakeNoRoundLate` demands all, and is expected to fail |
 | The desk's stand-in gateways, and the nights' reports of version 7 | The first say `explains`, as gateways do, and the second do not | As strict. No story or judge changed |
+| Three tests of the console's lists of hosts, and the desk's test of a resume | They await commas between the names, and the advice that follows a resume | As strict, and stricter. The old ones demanded [IV11](bugs/IV11-times-lists-and-advice-on-the-console.md) |

@@ -1174,7 +1174,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IV6](IV6-stuck-breaker-reads-on-after-open.md) | A breaker that stuck under `qmesh open` read as on | fixed |
 | [IV7](IV7-backticks-vanish-from-names.md) | Backticks vanished from names on the console | fixed |
 | [IV8](IV8-silent-feeder-reads-closing.md) | A silent feeder read "closing" in a stand-down | fixed |
+| [IV9](IV9-what-needs-attention-is-out-of-view.md) | During a shed, what needs attention was out of view | fixed |
 | [IV10](IV10-long-names-of-suspects-are-cut.md) | Long names among the suspects were cut | fixed |
+| [IV11](IV11-times-lists-and-advice-on-the-console.md) | The console mixed time zones, ran names together, and kept old advice | fixed |
 | [KN1](KN1-late-tally-voids-a-true-shed.md) | A late tally under a slow clock voided a true shed | fixed |
 | [KN2](KN2-resume-from-fast-clocks-ends-a-later-stand-down.md) | A resume from fast clocks ended a later stand-down at a reader with no state | fixed |
 | [KN2b](KN2b-marks-from-fast-clocks-come-back.md) | A sparing from fast clocks comes back for a reader with no state | open |

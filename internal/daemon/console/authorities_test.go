@@ -135,7 +135,7 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page.Await("#attention", "2 down: f g")
+	page.Await("#attention", "2 down: f, g")
 	page.Await("#authorities", "no quorum")
 	page.Click(`[title="feeder 4"] button`)
 	page.Await("#history", "1 round not saved")

@@ -61,7 +61,7 @@ class MeshConsole {
     element("#view").classList.toggle("stale", trouble !== "");
     element("#ready").hidden = element("#health").hidden = trouble !== "";
     element("#voting").hidden = trouble !== "" || !element("#voting").textContent;
-    element("#age").textContent = trouble ? (this.updated ? `${duration(Date.now() - this.updated)} old` : "") : `updated ${timeOfDay(this.updated)}`;
+    element("#age").textContent = trouble ? (this.updated ? `${duration(Date.now() - this.updated)} old` : "") : `updated ${timeOfDay(this.updated)} UTC`;
     if (trouble) document.title = "(no update) Quarantine Mesh";
   }
 
@@ -86,7 +86,7 @@ class MeshConsole {
     this.showHeader(status);
     fill(element("#concerns"), [status.troubled, status.concerns, status.suspectsUnknown, status.avoided], () => attentionLines(status, this.open));
     element("#suspects").hidden = status.suspects.length === 0;
-    fill(element("#suspects"), status.suspects, () => suspectsPanel(status.suspects, this.open));
+    fill(element("#suspects"), [status.suspects, status.troubled], () => suspectsPanel(status, this.open));
     if (this.host && Date.now() > this.suspect.askedAt + MeshConsole.IMPACT_MS) void this.readSuspect(this.host);
     element("#shedding").hidden = orders.length + elsewhere.length === 0;
     fill(element("#shedding"), [orders, elsewhere], () => [...orders.flatMap((view) => sheddingPanel(view, this.open)), ...elsewhere.map(unseenOrders)]);

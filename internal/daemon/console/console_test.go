@@ -91,7 +91,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	clickHost(page, "a")
 	page.Await("#detail", "Host a: ok")
 	clickHost(page, "b")
-	page.Await("#detail", "Neighbours: a c")
+	page.Await("#detail", "Neighbours: a, c")
 	if shown := page.MustElement("#detail").MustText(); !regexp.MustCompile(`Host b: (ok|suspect)`).MatchString(shown) { // A machine that stalls delays what b relays.
 		t.Errorf("the panel of a running host says %q", shown)
 	}

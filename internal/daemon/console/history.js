@@ -21,7 +21,7 @@ class HistoryPanel {
     this.reads = 0;
     this.rereadAt = Infinity;
     this.time = /** @type {HTMLInputElement} */ (element("#history input"));
-    this.time.onchange = () => this.authority && this.time.value && this.centre(slotAt(this.authority, Date.parse(this.time.value)));
+    this.time.onchange = () => this.authority && this.time.value && this.centre(slotAt(this.authority, Date.parse(`${this.time.value}Z`)));
     element("#history .earlier").onclick = () => this.turnTo(this.from - HistoryPanel.SLOTS);
     element("#history .later").onclick = () => this.turnTo(this.from + HistoryPanel.SLOTS);
     element("#history .now").onclick = () => this.turnTo(Infinity);
@@ -76,7 +76,7 @@ class HistoryPanel {
     const from = this.following ? this.present + PER_LINE - SLOTS : this.from;
     this.from = Math.max(from - (from % PER_LINE), PER_LINE);
     this.rereadAt = Infinity;
-    if (document.activeElement !== this.time) this.time.value = dateAndTime(slotStart(authority, this.from + 2 * PER_LINE)).replace(" ", "T");
+    if (document.activeElement !== this.time) this.time.value = dateAndTime(slotStart(authority, this.from + 2 * PER_LINE)).slice(0, 19).replace(" ", "T");
     /** @type {{slots: RoundView[], failure?: string}} */
     const { slots, failure } = await call("AgentService/ListSlots", { authority: authority.name, fromSlot: this.from, limit: SLOTS })
       .catch((error) => ({ slots: [], failure: explain(error) }));
@@ -88,8 +88,7 @@ class HistoryPanel {
 
   /** @param {AuthorityView} authority @param {RoundView[]} slots */
   lines(authority, slots) {
-    const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-    const lines = [make("p", "hint", `${dateAndTime(slotStart(authority, this.from)).slice(0, 10)}, ${zone}. A white slot had no round. A grey one is archived, or not known yet.`)];
+    const lines = [make("p", "hint", `${dateAndTime(slotStart(authority, this.from)).slice(0, 10)}, UTC. A white slot had no round. A grey one is archived, or not known yet.`)];
     for (let at = 0; at < slots.length; at += HistoryPanel.PER_LINE) {
       const bars = slots.slice(at, at + HistoryPanel.PER_LINE).map(({ slot, state, late, winner, motion, learned }) => {
         const opened = motion?.opened ?? new Date(slotStart(authority, slot)).toISOString();

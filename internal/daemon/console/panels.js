@@ -25,7 +25,7 @@ const link = (text, onclick) => Object.assign(make("button", "link", text), { on
 function hostLinks(names, open) {
   const MOST = 40;
   /** @param {string[]} some */
-  const links = (some) => some.flatMap((name) => [link(name, () => open.host(name)), " "]);
+  const links = (some) => some.flatMap((name, at) => [link(name, () => open.host(name)), at < some.length - 1 ? ", " : " "]);
   return names.length > MOST ? [...links(names.slice(0, MOST)), folded(`and ${names.length - MOST} more`, ...links(names.slice(MOST)))] : links(names);
 }
 
@@ -45,11 +45,11 @@ function voteLists(seats) {
 /** A motion's body may hold any bytes. @param {string} base64 */
 const bodyText = (base64) => new TextDecoder().decode(Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0)));
 
-/** Writes a time in the browser's zone, as 2027-01-05 14:03:22. @param {number} ms */
-const dateAndTime = (ms) => new Date(ms).toLocaleString("sv-SE");
+/** Writes a time as 2027-01-05 14:03:22 UTC. The host's own sentences are in UTC too. @param {number} ms */
+const dateAndTime = (ms) => `${new Date(ms).toLocaleString("sv-SE", { timeZone: "UTC" })} UTC`;
 
 /** @param {number} ms */
-const timeOfDay = (ms) => dateAndTime(ms).slice(-8);
+const timeOfDay = (ms) => dateAndTime(ms).slice(11, 19);
 
 /** @param {number} ms */
 function duration(ms) {
@@ -107,7 +107,7 @@ function hostPanel(host, neighbours, network, open) {
 function roundPanel({ result, findings, seats, missing, certified }, network, open) {
   const { authority, slot } = result, saved = result.state === "STATE_SAVED";
   const parts = [make("h2", "", `${authority}/${slot}: ${word(result.state)}${saved ? `, ${result.winner || word(result.verdict ?? "no winner")}` : ""}${result.late ? " (learned here late)" : ""}`)];
-  if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}, in this browser's time zone.`));
+  if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}.`));
   if (result.motion?.body) parts.push(make("p", "motion", "The motion's text: ", make("code", "", bodyText(result.motion.body))));
   parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", ...withCode(f.text))), ...voteLists(seats));
   if (missing.length) parts.push(make("p", "", "Hosts whose ballot is missing, shaded on the map: ", ...hostLinks(missing, open)));
@@ -161,7 +161,7 @@ function roundBar(authority, mark, open) {
   const saved = mark.state === "STATE_SAVED", kind = (mark.undecided && "undecided") || (saved && mark.late && "late") || word(mark.state);
   const bar = make("button", kind);
   bar.dataset.round = `${authority.name}/${mark.slot}`;
-  bar.title = bar.ariaLabel = `${timeOfDay(Date.parse(mark.opened))} ${authority.name}/${mark.slot}: ${BAR_WORDS[kind] ?? kind}` + (saved && mark.tookMs >= 0 ? `, known after ${mark.tookMs} ms` : "");
+  bar.title = bar.ariaLabel = `${dateAndTime(Date.parse(mark.opened))} ${authority.name}/${mark.slot}: ${BAR_WORDS[kind] ?? kind}` + (saved && mark.tookMs >= 0 ? `, known after ${mark.tookMs} ms` : "");
   bar.style.setProperty("--share", `${Math.max(15, (100 * mark.tookMs) / authority.deadlineMs) || 100}%`);
   bar.onclick = () => open.round(authority.name, mark.slot);
   return bar;

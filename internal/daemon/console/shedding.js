@@ -10,7 +10,7 @@ const inTrouble = ({ state, tooLong }) => tooLong || /FAILED|SILENT/.test(state)
 
 /** @param {FeederView} feeder */
 function feederLine({ name, state, mw, measured, offSince, tooLong, watchOnly, why }) {
-  const facts = [(watchOnly ? "WATCH ONLY, would be " : "") + word(state), `${mw} MW${measured ? "" : " (usual)"}`, offSince && `opened at ${timeOfDay(Date.parse(offSince))}`, tooLong && "TOO LONG", why];
+  const facts = [(watchOnly ? "WATCH ONLY, would be " : "") + word(state), `${mw} MW${measured ? "" : " (usual)"}`, offSince && `opened at ${dateAndTime(Date.parse(offSince))}`, tooLong && "TOO LONG", why];
   return make("p", "", `${name}: ${facts.filter(Boolean).join(", ")}`);
 }
 
@@ -50,7 +50,7 @@ function sheddingPanel({ authority, orderedMw, offMw, unseenMw, openedMw, rotate
   const order = [rotateS && !halt ? `Rotating every ${exactDuration(rotateS)}. ` : "", "The ", link("newest step", () => open.round(authority, slot)), ` is from ${dispatcher}.`];
   return [
     make("h2", "", `${authority}: ${unsure ? "NOT KNOWN, and last seen as " : ""}ordered ${orderedMw} MW, ${off}${unseen}${opened} `, badge("BASIS_CLAIMED")),
-    ...standDowns.map((down) => make("p", "bad", `STANDS DOWN, as ordered by ${down.dispatcher} at ${timeOfDay(Date.parse(down.given))}. Nothing is closed, rotated or made up for.`)),
+    ...standDowns.map((down) => make("p", "bad", `STANDS DOWN, as ordered by ${down.dispatcher} at ${dateAndTime(Date.parse(down.given))}. Nothing is closed, rotated or made up for.`)),
     make("p", halt ? "bad" : "hint", halt, ...(slot === "0" ? [] : order)),
     make("div", "feeders", ...feederLists(feeders)),
   ];

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/go-rod/rod/lib/proto"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
@@ -153,4 +154,33 @@ func TestConsoleKeepsAStuckFeederAfterTheRestore(t *testing.T) {
 	page.Await("#shedding", "ordered 0 MW")
 	page.Await("#shedding", "Mill: failed to open, 14 MW (usual), under an earlier order, it has not moved")
 	page.Await("#concerns", "has neither worked since")
+}
+
+func TestWhatNeedsAttentionAndWhatIsOffAreBothInViewDuringALargeShed(t *testing.T) {
+	page := openWithoutDispatcher(t)
+	page.MustSetViewport(1280, 800, 1, false)
+	page.Await("#shedding", "does not see orders")
+	hidden := page.MustEval(`() => {
+		const feeders = ["STATE_OFF", "STATE_SILENT", "STATE_FAILED_TO_OPEN"].flatMap((state) => Array(8).fill({ name: "Mill", state, mw: 5 }));
+		element("#shedding").replaceChildren(...sheddingPanel({ authority: "main", dispatcher: "chief", orderedMw: 40, offMw: 40, feeders }, {}));
+		element("#concerns").replaceChildren(...Array.from({ length: 5 }, () => make("p", "", "these gateways have not confirmed that they stand down: b")));
+		const frame = element("#panels").getBoundingClientRect();
+		return ["#concerns", "#shedding h2"].filter((part) => element(part).getBoundingClientRect().bottom > frame.bottom);
+	}`)
+	if len(hidden.Arr()) > 0 {
+		t.Errorf("these are out of view: %v", hidden)
+	}
+}
+
+func TestTimesHaveTheirDatesAndAreInUTCInAnyBrowser(t *testing.T) {
+	page := openWithoutDispatcher(t)
+	tooltest.Must(0, proto.EmulationSetTimezoneOverride{TimezoneID: "Asia/Tokyo"}.Call(page))
+	page.Await("#age", "UTC")
+	text := page.MustEval(`(at) => make("div", "",
+		...sheddingPanel({ dispatcher: "chief", standDowns: [{ given: at }], feeders: [{ state: "STATE_OFF", offSince: at }] }, {}),
+		...suspectsPanel({ suspects: [{ name: "b", suspicion: "", state: "", last: at, alike: [] }], troubled: [] }, {}),
+		reportLine({ by: "a", first: at, last: at, alike: [] }, {})).textContent`, "2027-01-08T15:03:47Z").Str()
+	if strings.Count(text, "2027-01-08 15:03:47 UTC") != 5 {
+		t.Errorf("it reads %q", text)
+	}
 }

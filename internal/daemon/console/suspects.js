@@ -6,27 +6,29 @@ const needsAttention = ({ suspicion, state }) => /REPEATED|CONFIRMED/.test(suspi
 /** @param {string[]} headings @param {HTMLElement[]} rows */
 const table = (headings, rows) => make("table", "", make("thead", "", make("tr", "", ...headings.map((text) => make("th", "", text)))), make("tbody", "", ...rows));
 
-/** @param {SuspectView[]} suspects @param {Openers} open */
-function suspectsPanel(suspects, open) {
+/** @param {StatusView} status @param {Openers} open */
+function suspectsPanel({ suspects, troubled }, open) {
   const MOST = 10;
   const rows = suspects.slice(0, MOST).map((suspect) => make("tr", "",
     make("td", needsAttention(suspect) ? "bad" : "", link(suspect.name, () => open.host(suspect.name))),
     make("td", "", word(suspect.suspicion)),
     make("td", "", `${suspect.reporters}`),
-    make("td", "", timeOfDay(Date.parse(suspect.last))),
+    make("td", "", dateAndTime(Date.parse(suspect.last))),
     make("td", "", [/OK|SUSPECT/.test(suspect.state) ? "" : word(suspect.state), suspect.avoided ? "avoided" : "", suspect.alike.length ? `or ${suspect.alike.join(", ")}` : ""].filter(Boolean).join("; "))));
   const rest = suspects.slice(MOST).map((suspect) => suspect.name);
+  const unheard = troubled.filter(({ state, down }) => down || /DOWN|CUT_OFF/.test(state)).map((host) => host.name);
   return [
     make("h2", "", "Suspects of the last day ", badge("BASIS_CLAIMED")),
     table(["Host, in rank", "Suspicion", "Reporters", "Last seen", "Remarks"], rows),
     ...(rest.length ? [make("p", "", "Then: ", ...hostLinks(rest, open))] : []),
+    ...(unheard.length ? [make("p", "hint", "Not asked, since they are down or cut off: ", ...hostLinks(unheard, open))] : []),
   ];
 }
 
 /** @param {ReportView} report @param {Openers} open */
 function reportLine({ by, first, last, saw, alike }, open) {
   const doubt = alike.length ? [" Or else it was ", ...hostLinks(alike, open)] : [];
-  return make("p", "", badge("BASIS_CLAIMED"), " ", link(by, () => open.host(by)), `, from ${dateAndTime(Date.parse(first))} until ${timeOfDay(Date.parse(last))}: ${saw}.`, ...doubt);
+  return make("p", "", badge("BASIS_CLAIMED"), " ", link(by, () => open.host(by)), `, from ${dateAndTime(Date.parse(first))} until ${dateAndTime(Date.parse(last))}: ${saw}.`, ...doubt);
 }
 
 /** @param {ImpactView} impact @param {Openers} open */

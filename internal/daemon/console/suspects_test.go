@@ -27,7 +27,7 @@ func TestConsoleRanksAnotherHostsSuspectsAndSaysWhatDoingWithoutOneWouldDo(t *te
 	accuse("b", "e")
 	accuse("b", "x")
 	accuse("c", "x")
-	page.Await("#attention", "claimed 2 suspect: x e")
+	page.Await("#attention", "claimed 2 suspect: x, e")
 	page.Await("#suspects", "x\tconfirmed\t2")
 	page.Click("#suspects tbody button")
 	page.Await("#detail", "false signature shares: 2")
@@ -108,4 +108,17 @@ func TestLongNamesOfSuspectsCanBeReadAndBackticksInANameStay(t *testing.T) {
 	}
 	mesh.Stop("c")
 	page.Await("#attention", "the `north` grid: the loss of one more")
+}
+
+func TestSuspectsNameTheHostsThatWereNotAsked(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	mesh, page := watched(t, sim.Layout("a-b a-c a-d a-x"), "b", "c", "d", "x")
+	mesh.AwaitReady("a", "b", "c", "d", "x")
+	mesh.Do("a", func(n *node.Node) {
+		n.Env.Mishaps.Fire(core.Mishap{Kind: core.FalseShare, Count: 1, Path: core.Path{0, 4}})
+	})
+	mesh.Stop("b")
+	mesh.Stop("c")
+	page.Await("#suspects", "Not asked, since they are down or cut off: b, c")
 }

@@ -114,7 +114,11 @@ func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 		lines = append(lines, "the newest step is dated ahead of this host's clock, so the host carries out no order")
 	}
 	if v.GetHalted() {
-		lines = append(lines, "a stand-down has ended the order, and its feeders stay as they are. After a resume, order again or restore")
+		next := "Order again or restore"
+		if p.down() {
+			next = "After a resume, order again or restore"
+		}
+		lines = append(lines, "a stand-down has ended the order, and its feeders stay as they are. "+next)
 	}
 	if v.GetLapsed() {
 		lines = append(lines, fmt.Sprintf("the order has lapsed, since no step was saved for %v. Nothing more is switched until a dispatcher orders or restores", step.Lapse))

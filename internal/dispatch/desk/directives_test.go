@@ -100,7 +100,7 @@ func TestStandDownEndsARotationAtEveryHostAndAResumeDoesNotBringItBack(t *testin
 	w.wantOutcome(w.direct(0, resume), true, "")
 	w.run(2 * time.Minute)
 	w.wantOff("f1")
-	w.wantConcern(0, "a stand-down has ended the order")
+	w.wantConcern(0, "a stand-down has ended the order, and its feeders stay as they are. Order again")
 	w.order(1, 0, 0)
 	w.run(time.Minute)
 	w.wantOff("")
