@@ -106,6 +106,9 @@ func (j *Judge) files(dir string, paths []string, demand Demand) (*Findings, err
 		if err != nil {
 			return nil, err
 		}
+		if number := files.undatedBy(demand.Authority); number > 0 && !inventory.Whole() {
+			return nil, fmt.Errorf("%w: the archive is whole if its signer's key was replaced after its last run, so give manifest %d too", ErrCannotJudge, number)
+		}
 		found.Inventory = *inventory
 	} else if len(paths) > 0 {
 		found.lack("an index, since the folder holds only loose tallies. If they are exports, verify each by itself")

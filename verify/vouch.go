@@ -59,6 +59,25 @@ func (a *Archive) Outdated() (outdated []*qmeshv1.SlotRange) {
 	return outdated
 }
 
+// undatedBy returns a manifest that has replaced a signer's key and whose file is lacking, if a late date of that would leave the archive whole.
+func (a *Archive) undatedBy(only string) (number uint64) {
+	hopeful := *a
+	hopeful.indexes = slices.Clone(a.indexes)
+	for at, x := range a.indexes {
+		if x.Undated > 0 {
+			inUse := *x
+			inUse.Replaced, hopeful.indexes[at], number = false, &inUse, x.Undated
+		}
+	}
+	if number == 0 {
+		return 0
+	}
+	if i, err := hopeful.Inventory(only); err != nil || !i.Whole() {
+		return 0
+	}
+	return number
+}
+
 // vouchesUntil returns an index's date, or that of its key's replacement if that is earlier.
 func (x *index) vouchesUntil() time.Time {
 	if x.Replaced {

@@ -205,6 +205,23 @@ func TestSourceVouchesForNothingThatANewerTrustedManifestPutsInDoubt(t *testing.
 	})
 }
 
+func TestArchiveIsNotJudgedWithoutTheManifestThatReplacedItsSignersKey(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh, folder := startPruning(t), t.TempDir()
+		mesh.save("monday", time.Hour)
+		time.Sleep(10 * time.Second)
+		tooltest.Must(mesh.archive(folder, "e"))
+		time.Sleep(10 * time.Second)
+		later := signedAfter(t, mesh.Mesh, "later", func(d *manifest.Draft) { d.Drop(4); d.Archivers = d.Archivers[1:] }, noChange)
+		tooltest.Must(typed("verify %s --manifest %s --manifest %s", folder, later[0], later[1]))
+		said, err := typed("verify %s --manifest %s", folder, later[1])
+		if refusal := fmt.Sprint(err); !strings.HasPrefix(refusal, "cannot judge") || !strings.Contains(refusal, "give manifest 2 ") {
+			t.Errorf("verify gives %v:\n%s", err, said)
+		}
+	})
+}
+
 func TestArchiveNamesTheTimeOfALeftBranchsTerm(t *testing.T) {
 	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {

@@ -66,6 +66,8 @@ type Signing struct {
 	// Replaced is set if the key is out of use, which it has been since ReplacedAt at the earliest.
 	Replaced   bool
 	ReplacedAt time.Time
+	// Undated is the manifest that replaced it, if the chain lacks that one's file and so its date.
+	Undated uint64
 }
 
 // Verify checks an index's signature.
@@ -86,7 +88,11 @@ func Verify(chain *manifest.Chain, index *qmeshv1.ArchiveIndex) (Signing, error)
 		return Signing{}, errors.New("it was changed after it was signed")
 	}
 	if signed.Replaced {
-		signed.ReplacedAt = replacedAt(chain, s.Host, key, s.Manifest)
+		by := replacedBy(chain, s.Host, key, s.Manifest)
+		if _, err := chain.At(by); err != nil {
+			signed.Undated = by
+		}
+		signed.ReplacedAt = issuedBy(chain, by)
 	}
 	return signed, nil
 }

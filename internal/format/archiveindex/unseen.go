@@ -31,14 +31,14 @@ func UnseenFrom(chain *manifest.Chain, id manifest.AuthorityID, number uint64) u
 	return first
 }
 
-// replacedAt returns the date of the manifest that took a key out of use, which a host had in a given one.
-func replacedAt(chain *manifest.Chain, host manifest.HostID, key keys.Public, number uint64) time.Time {
+// replacedBy returns the manifest that took a key out of use, which a host had in a given one.
+func replacedBy(chain *manifest.Chain, host manifest.HostID, key keys.Public, number uint64) uint64 {
 	for ; number < chain.Latest().Number; number++ {
 		if then, active, err := chain.KeyAt(number, host); err != nil || !active || then != key {
 			break
 		}
 	}
-	return issuedBy(chain, number)
+	return number
 }
 
 // issuedBy returns a manifest's date. If the chain lacks its file, that of the last one before it must do.
