@@ -35,6 +35,7 @@ func (g *Gateway) recall(outcomes []*verify.Outcome) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, outcome := range slices.Backward(outcomes) {
+		g.recount(outcome)
 		given, ok := g.orderIn(outcome)
 		if g.enterDirective(outcome) || !ok || !g.needsPast() || !given.Opened.Before(g.clock.Began()) {
 			continue
@@ -50,6 +51,14 @@ func (g *Gateway) recall(outcomes []*verify.Outcome) {
 		}
 	}
 	g.enterSteps()
+}
+
+// recount has a step's trips count against the limit again, if the count was lost with the state. No word could end those of a step that is dated ahead.
+func (g *Gateway) recount(o *verify.Outcome) {
+	if m, is := o.Step(); is && g.stateIsNew && o.Opened.Before(g.clock.Began()) {
+		s := g.sourceOf(o.Authority)
+		g.feeders[o.Authority].ledger.Recall(m, s.FeedersAt(o.Opened), s.Feeders())
+	}
 }
 
 // readPast ends the outputs' wait for the orders from before the start. Rounds that were pruned unread may have ordered anything.

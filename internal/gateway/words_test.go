@@ -56,6 +56,48 @@ func TestGatewayCountsATripOverItsRestartUntilAStepCarriesTheWord(t *testing.T) 
 	})
 }
 
+// voteOnANewDisk returns the vote on a trip that fits the limit only if an earlier one has ended, long before the disk was lost.
+func voteOnANewDisk(t *testing.T, ended, pruned bool) (vote string) {
+	onTable(t, tabled, func(b *bench) {
+		b.sign(func(f *manifest.Feeder) { f.UsualKW = 30_000 })
+		b.turnOff()
+		if b.renew(); ended {
+			word, o := b.word(), b.stepOf(1, nil, nil)
+			m, _ := o.Step()
+			m.Words = []*step.Word{word}
+			o.Body = m.Body()
+			b.give(o)
+		}
+		b.stop()
+		time.Sleep(2 * time.Hour)
+		next := b.stepOf(2, []int{theirs}, nil)
+		b.with(func() {
+			if b.past, b.saved = b.saved, nil; pruned {
+				b.past, b.pruned = nil, time.Now()
+			}
+		})
+		b.replace()
+		time.Sleep(2 * second)
+		vote = b.voteOn(next)
+	})
+	return vote
+}
+
+func TestVoterOnANewDiskCountsTheTripsThatNoWordHasEnded(t *testing.T) {
+	for ended, want := range map[bool]string{false: step.Hold, true: step.Switch} {
+		if got := voteOnANewDisk(t, ended, false); got != want {
+			t.Errorf("it votes %q, want %q", got, want)
+		}
+	}
+}
+
+func TestVoterOnANewDiskCountsATripWhoseStepIsPruned(t *testing.T) {
+	tooltest.ExpectFailure(t, "KN26", `it votes "switch"`)
+	if got := voteOnANewDisk(t, false, true); got != step.Hold {
+		t.Errorf("it votes %q", got)
+	}
+}
+
 func TestGatewayGivesItsWordOnlyForABreakerThatNoStepHasOff(t *testing.T) {
 	tooltest.Slow(t)
 	stick := func(b *bench) { b.with(func() { b.stuck = true }); b.rotate(ours); time.Sleep(3 * second) }

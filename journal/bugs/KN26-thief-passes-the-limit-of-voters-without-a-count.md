@@ -1,11 +1,15 @@
 # KN26: a thief passes a dispatcher's limit if most voters have lost their count
 
-State: open
+State: partly fixed
 
-Known issue (wrong): A stolen dispatcher's host can shed more than its limit if most voters have lost their disks and the last hour's steps, or still run version 6.
+Known issue (wrong): A stolen dispatcher's host can shed more than its limit if most voters have lost their disks, and the earlier steps are pruned or not read again yet, or if most still run version 6.
 
 Found by a model-run reading of the journal and the code, in what [K9](K9-blocked-closes-pass-the-limit.md) left.
 
-- **How it shows.** Each voter stores its own count of tripped feeders. One that has lost it counts only the steps that it can still read, so it votes for more. It has never been run.
-- **Where to look.** The count in `format/step`, and [its rules](../../spec/dispatch.md#the-count). It takes an intruder and several faults, and may be a true limit.
-- **Test.** None yet.
+- **How it showed.** Each voter stores its own count of tripped feeders. On the bench, one on a new disk voted for a second 30 MW under a limit of 30, two hours after the first. It has not been run on real hosts.
+- **Cause.** It counted only the last hour's steps, though it reads the whole history for the directives.
+- **Fix, for all that can still be read.** A gateway with a new state counts those older steps too, and their words.
+- **Tests.** `TestVoterOnANewDiskCountsTheTripsThatNoWordHasEnded`. `TestVoterOnANewDiskCountsATripWhoseStepIsPruned` is expected to fail.
+- **Cost.** Steps of version 6 carry no words. So such a voter counts all that those ever tripped, until the next order's steps have brought the words.
+- **What is left.** Two runs give a new voter the same tallies. In one a pruned step has a feeder off, and in the other none has. Only that feeder's gateway can part them, and its word comes through the thief.
+  To count every feeder until its word has come would let one dead gateway stop an honest shed, and so would a long history, if votes waited until it was read. A gateway that restarts while it reads does not count the rest.

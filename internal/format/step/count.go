@@ -21,6 +21,16 @@ func (c *Count) Feeders() []int { return slices.Sorted(maps.Keys(c.Trips)) }
 // Ends reports whether a word is newer than all of a feeder's trips that count.
 func (c *Count) Ends(w *Word, at int) bool { return w.ends(c.Trips[at]) }
 
+// Recall takes a saved step that is too old for anything but the count. Its words are judged by each of some tables, which may be nil.
+func (c *Count) Recall(m *Motion, tables ...*Table) {
+	for _, t := range slices.Compact(tables) {
+		if t != nil {
+			c.hear(t, m.Words)
+		}
+	}
+	c.trip(m)
+}
+
 func (c *Count) clone() *Count { return &Count{maps.Clone(c.Trips), maps.Clone(c.words)} }
 
 func (c *Count) trip(m *Motion) {
