@@ -1204,7 +1204,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [KN23](KN23-freshly-dated-id-is-refused.md) | An id that was dated as its host started was refused at every try | fixed |
 | [KN24](KN24-late-tallies-and-slots-in-rough-runs.md) | Tallies, slots and first rounds were late in rough runs | open |
 | [KN25](KN25-demo-makes-up-late.md) | The dispatch demo sometimes made up for its stuck breaker after 13 s | fixed |
-| [KN26](KN26-thief-passes-the-limit-of-voters-without-a-count.md) | A thief passes a dispatcher's limit if most voters have lost their count | open |
+| [KN26](KN26-thief-passes-the-limit-of-voters-without-a-count.md) | A thief passes a dispatcher's limit if most voters have lost their count | partly fixed |
 | [KN27](KN27-forced-handover-with-a-rotated-cheat-saves-nothing.md) | A forced handover that seated a rotated cheat was published, and saved no round | fixed |
 | [KN28](KN28-way-back-with-counters-restores-nothing.md) | After a way back with counters in the table, nothing was restored | fixed |
 | [KN29](KN29-plan-misjudges-links-of-a-mixed-mesh.md) | `plan` misjudges half of a mixed mesh's links | open |
@@ -1239,6 +1239,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN13](LN13-edit-forgets-a-persons-close.md) | An edit of a breaker's points forgot that a person had closed it | fixed |
 | [LN14](LN14-restore-closes-what-a-step-keeps-again.md) | A restore closed a feeder that the standing order kept | fixed |
 | [LN15](LN15-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
+| [LN16](LN16-acknowledge-leaves-a-close-onto-a-fault.md) | `acknowledge` did not end the word that a breaker had opened again | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
 | [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |
@@ -1257,7 +1258,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LP6](LP6-copies-of-places-cost-rounds.md) | The copies of places cost rounds on full processors | fixed |
 | [LT1](LT1-staged-prune-deletes-what-the-archive-has-lost.md) | The staged `prune` had a host of version 7 delete what the archive had lost | fixed |
 | [LT2](LT2-harmless-revocation-is-refused-in-a-waiting-handover.md) | A harmless revocation was refused while a handover waited | fixed |
-| [LT3](LT3-archive-is-called-incomplete-without-a-manifest.md) | A whole archive is called incomplete if a manifest in between is left out | open |
+| [LT3](LT3-archive-is-called-incomplete-without-a-manifest.md) | A whole archive is called incomplete if a manifest in between is left out | fixed |
 | [LT4](LT4-half-a-round-trip-is-halved-again.md) | A delay under "one way = RTT/2" was halved | fixed |
 | [LW1](LW1-reserve-stays-closed-after-a-dead-line.md) | A reserve stayed closed after a dead line | fixed |
 | [LW2](LW2-unwatched-close-counts-as-after-the-order.md) | A close that nobody saw was said to have come after the order | fixed |

@@ -126,6 +126,11 @@ func TestCloseOntoAFaultNeedsAttention(t *testing.T) {
 	w.gateways[0].lie = func(r *report.Report) { r.Breakers[0].Order.CameBack = true }
 	w.wantByName(closeIt, 0, false, "reads open")
 	w.wantView(0, 0, 0, "open again soon after its close")
+	w.run(time.Second)
+	if err := w.desks[0].Acknowledge([]string{"f0"}, w.now); err != nil {
+		t.Fatal(err)
+	}
+	w.wantView(0, 0, 0)
 }
 
 func TestMarksFollowARenamedFeederAndADeletedOneStaysInView(t *testing.T) {

@@ -53,6 +53,7 @@ func (d *Desk) Acknowledge(feeders []string, now time.Time) error {
 	}
 	for _, at := range found {
 		t := d.turn(at)
+		d.Turns[at] = t
 		if t.Stuck, t.Retripped, t.Acknowledged = "", false, now; d.Table.Lists(at) {
 			continue
 		}
