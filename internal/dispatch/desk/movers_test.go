@@ -47,6 +47,21 @@ func TestOpeningThatNoGatewayCanAscribeIsMadeUpForAndNamed(t *testing.T) {
 	w.wantView(0, 10, 10, "open, perhaps by an order's trip")
 }
 
+func TestFeederThatAnotherShedHasOpenedIsNoPartOfTheOrderThoughItHasAPermit(t *testing.T) {
+	for _, hand := range []report.Hand{report.BySag, report.ByOperator} {
+		w := newWorld(t, 100, tens(4)...)
+		w.gateways[0].cut = true
+		w.order(0, 10, 0)
+		b := w.breakers[0]
+		b.Position, b.Permit, b.OtherShed, b.Mover = report.Open, true, true, &report.Mover{By: hand, To: report.Open, At: w.now}
+		b.Order = &report.Order{Authority: "north", Slot: w.saved[0].Slot, ID: w.saved[0].ID, Wants: report.Open, Stage: report.Done, Before: report.Open}
+		w.gateways[0].cut, w.gateways[0].step = false, w.saved[0].Slot
+		w.report()
+		w.run(time.Minute)
+		w.wantOff("f0 f1")
+	}
+}
+
 func TestBreakerThatNoShedHasOpenedIsNotCalledShed(t *testing.T) {
 	for _, restores := range []bool{true, false} {
 		w := newWorld(t, 100, tens(2)...)

@@ -248,9 +248,10 @@ func (s sight) knows(slot uint64, t *Turn) bool {
 	return s.step >= slot || s.at.Sub(opened) > step.Lapse
 }
 
-// byAnotherHand reports whether it is known that the mesh has not opened a breaker that reads open.
+// byAnotherHand reports whether it is known that no step has opened a breaker that reads open. Another shed earns a permit too.
 func (s sight) byAnotherHand() bool {
-	return !s.Permit && (s.Untripped || s.closer && !s.Standby && s.OpenedBy(report.ByOther))
+	openedBy := func(hand report.Hand) bool { return s.closer && !s.Standby && s.OpenedBy(hand) }
+	return openedBy(report.BySag) || openedBy(report.ByOperator) || !s.Permit && (s.Untripped || openedBy(report.ByOther))
 }
 
 // moved dates the breaker's last change, as far as that can be believed. This host's clock is no bound while it is plainly slow.
