@@ -146,6 +146,15 @@ func TestClocksThatAreSetBackCloseNoReserveTwiceInASag(t *testing.T) {
 	}
 }
 
+func TestGatewayWhoseClockIsHoursFastObeysAShed(t *testing.T) {
+	tooltest.ExpectFailure(t, "IG5", `commands "" and alarms "missed"`)
+	onBench(t, meterless, func(b *bench) {
+		b.offsetClocks(2*time.Hour, 0)
+		b.automatic("shed", "30")
+		b.want(5*second, "trip=1", "")
+	})
+}
+
 func TestGatewayWhoseClockIsHoursFastPagesForItAndForEachShed(t *testing.T) {
 	onBench(t, meterless, func(b *bench) {
 		b.offsetClocks(2*time.Hour, 0)

@@ -83,19 +83,30 @@ func (g *Gateway) followTables() {
 	}
 }
 
-// rewiredUnderANewName says so if a row of another name has a breaker's trip, and not its contact. The file's contact may then be another breaker's.
-func (g *Gateway) rewiredUnderANewName(o *output) string {
+// rewiredUnderANewName says so if a row that the file lacks may be a breaker's, and has another contact. The file's may then be another breaker's.
+// Its row is the one that has its trip, or else its contact, or else any.
+func (g *Gateway) rewiredUnderANewName(o *output) (why string) {
+	kept := false
 	for _, f := range g.feeders {
 		if f.table == nil {
 			continue
 		}
 		for _, at := range f.table.Of(g.state.Agent) {
-			if f.table.RewiredFrom(o.name, at) {
-				return fmt.Sprintf("the position of %q, which has its trip", f.table.Feeder(at).Name)
+			name := f.table.Feeder(at).Name
+			switch may, trip, contact := f.table.MayReplace(o.name, at); {
+			case contact:
+				kept = true
+			case trip:
+				return fmt.Sprintf("the position of %q, which has its trip", name)
+			case may && g.outputNamed(name) == nil:
+				why = max(why, fmt.Sprintf("the position of %q, which may be the same breaker", name))
 			}
 		}
 	}
-	return ""
+	if kept {
+		return ""
+	}
+	return why
 }
 
 // matchFeeder joins a row to its breaker, and returns how they differ.

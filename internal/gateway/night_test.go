@@ -117,6 +117,21 @@ func TestShedFeederThatIsRenamedAndRewiredIsNotTakenForClosed(t *testing.T) {
 	})
 }
 
+func TestShedFeederWhoseNameTripAndContactAllChangeIsNotTakenForClosed(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW)}))
+		time.Sleep(10 * second)
+		b := n.breakers[0]
+		(&nightEvent{night: n, breaker: b, pick: 1}).rename()
+		n.sign(func(body *manifest.Body) { setPoint(&body.Feeders[b.row], "trip", b.index+rewired) })
+		(&nightEvent{night: n, breaker: b, pick: 2}).rewire()
+		time.Sleep(10 * second)
+		b.yard.restart(false, second, b.yard.deploy)
+		time.Sleep(30 * second)
+	})
+}
+
 // onNight fails with the whole story if that breaks an invariant.
 func onNight(t *testing.T, seed uint64, kinds []nightKind, story func(*night)) (n *night) {
 	synctest.Test(t, func(t *testing.T) { n = playNight(t, seed, kinds, story) })

@@ -14,3 +14,6 @@ Found by a model-run test of other people's devices, on real hosts.
 - **Tests.** `TestDeadUnitThatTakesTheBusForLongIsTriedSeldomAndFoundAgain`. `TestDeadUnitThatTakesTheBusForLongNeverLeavesItsNeighbourUnread` is expected to fail.
 - **Cost.** Such a unit is read again up to 30 s after it returns.
 - **Not chosen.** To rest so after every dead unit. One that holds up nobody, or that died with its link, should be found again at once.
+- **Tried.** Never to read such a unit again. The expected failure then passes, and the unit is not found when it returns.
+- **The two runs.** The unit is still dead, or it is back. Nothing on a Modbus bus speaks unasked, so they look the same until a try. The first wants none, and the second wants one.
+  What is left to try is to spare the permit: a read of the contact between the converter's try and the trip. That delays a sag's trip, and the trips for the dead unit would still hide the opening.

@@ -1118,7 +1118,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IG2](IG2-restore-of-another-authority-hides-a-sag.md) | A restore of an authority that the proposer does not obey hid a sag | fixed |
 | [IG3](IG3-feeder-closed-near-the-threshold-is-never-shed.md) | A feeder that was closed near the threshold was never shed again | fixed |
 | [IG4](IG4-page-ends-in-mid-sag-with-no-meter.md) | With no meter, the page for a reclosed feeder ended in mid-sag | fixed |
-| [IG5](IG5-fast-gateway-misses-a-shed-in-silence.md) | A gateway whose clock was hours fast missed a shed in silence | fixed |
+| [IG5](IG5-fast-gateway-misses-a-shed-in-silence.md) | A gateway whose clock was hours fast missed a shed in silence | partly fixed |
 | [IG6](IG6-restart-after-fast-clocks-misses-a-shed.md) | A gateway that restarted after a spell of fast clocks missed a shed in silence | fixed |
 | [IG7](IG7-restore-closes-just-after-the-gateways-own-sag.md) | A restore closed a second after the gateway's own sag | fixed |
 | [IG8](IG8-clocks-set-back-close-a-reserve-twice.md) | Clocks that were set back closed a reserve twice in a sag | fixed |

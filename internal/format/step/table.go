@@ -90,16 +90,17 @@ func (t *Table) Namesakes(at int) (rows []int) {
 	return rows
 }
 
-// RewiredFrom reports whether a row has the trip of the newest retired one of some name, and another contact.
-func (t *Table) RewiredFrom(name string, at int) bool {
+// MayReplace reports whether a row is later than the newest retired one of some name at its gateway, and whether it has that one's trip and its contact.
+func (t *Table) MayReplace(name string, at int) (may, trip, contact bool) {
 	row := t.Feeder(at)
-	for _, was := range slices.Backward(t.body.Feeders) {
+	for _, was := range slices.Backward(t.body.Feeders[:at]) {
 		differs := func(key string) bool { return row.Point(key) != was.Point(key) }
 		if was.Retired && was.Name == name && was.Gateways[0] == row.Gateways[0] {
-			return differs("position") && !slices.ContainsFunc([]string{"protocol", "address", "unit", "outstation", "trip"}, differs)
+			device := !slices.ContainsFunc([]string{"protocol", "address", "unit", "outstation"}, differs)
+			return row.Point("position") != "", device && !differs("trip"), device && !differs("position")
 		}
 	}
-	return false
+	return false, false, false
 }
 
 // Successor returns the one of those that is not retired, or else the row itself.
