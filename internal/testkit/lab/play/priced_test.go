@@ -96,6 +96,23 @@ func TestThePlanIsWithinAQuarterOfWhatLinksAndHostsCarry(t *testing.T) {
 	}
 }
 
+func TestThePlanIsWithinAQuarterOfWhatTheBackupsOfAMixedMeshCarry(t *testing.T) {
+	tooltest.Heavy(t)
+	tooltest.ExpectFailure(t, "KN29", "backups: the plan has")
+	s := newSized(t, `warmup = "28s"
+duration = "8s"
+mesh.topology = "mixed118.csv"
+voting = {authorities = 6, hosts_per_authority = 60, agents_per_authority = 60, placement = "regional", aligned = false, period = "2s"}`)
+	result, _ := s.used(t, true)
+	var links comparison
+	for _, l := range sizing.New(&s.body, sizing.Given{Links: s.Mesh.Topology.Links, Rate: s.Mesh.LinkRate, Delay: s.Mesh.LinkDelay}).Links {
+		if used := useOf(result, l); used.Kind == "backup" {
+			links.add(float64(l.Attacked), 1000*max(used.AToB, used.BToA))
+		}
+	}
+	links.wantWithinAQuarter(t, "backups")
+}
+
 func TestThePlanIsWithinAQuarterOfWhatAnIdleSpurCosts(t *testing.T) {
 	tooltest.Heavy(t)
 	s := newSized(t, "warmup = '64s'\nduration = '256s'\nmesh.topology = 'mixed118.csv'\nvoting.authorities = 0")
