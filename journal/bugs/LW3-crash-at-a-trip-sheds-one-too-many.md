@@ -1,12 +1,12 @@
 # LW3: a gateway that crashes at a trip makes the order shed one feeder too many
 
-State: fixed
+State: limit
 
 Found by a model-run test of the fixes, on real hosts. It was the cost of the fix of [KN6](KN6-crews-opening-counts-as-shed-after-a-crash.md): version 7 counted such a feeder, also if a crew had opened it.
 
 - **How it showed.** A gateway crashed within 0.1 s of a dispatcher's trip. That feeder was not counted, and one more was shed.
 - **Cause.** A trip was not on record before it left, so after the crash it looked like a crew's opening.
-- **Fix.** A step's first trip of a breaker that reads closed is stored before it joins the device's line. All trips of one step share that write, and wait 0.25 s for it at most.
+- **Fix, on a sound disk.** A step's first trip of a breaker that reads closed is stored before it joins the device's line. All trips of one step share that write, and wait 0.25 s for it at most.
   The record ends if the trip does not leave, or once the contact has been read.
 - **Tests.** `TestTripThatLeftJustBeforeACrashIsStillTheOrders` fails without it. `TestCrewsOpeningAfterACrashDoesNotPassForATripThatNeverLeft` and `TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment` guard its two costs.
 - **Cost.** A dispatcher's trip leaves a write or two later. A sag's waits only if it comes for the same breaker just then.
