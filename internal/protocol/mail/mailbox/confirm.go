@@ -87,8 +87,10 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 		through := min(r.last(), to.Sequence)
 		switch {
 		case r.isGap():
-			if r.handed || r.handedBefore || !r.mayRepeat { // Otherwise the agent has had these from an earlier life, and its cursor says how.
+			if r.handed || r.handedBefore || !r.mayRepeat {
 				pass(through)
+			} else if last, missed := to.Stretch(r.first); missed { // The agent may have had these from an earlier life, and its cursor says how.
+				pass(min(last, through))
 			}
 		case r.missing:
 			s.lane.offer()
