@@ -100,3 +100,27 @@ func TestFiftyColludersDoNotSilenceABusyHostsSearches(t *testing.T) {
 		}
 	}
 }
+
+func TestCrowdSeeksAHostThatIsReportedCutOffSparingly(t *testing.T) {
+	tooltest.Slow(t)
+	const seconds = 60
+	e := crowdOf(60)
+	e.Host("d").Crash()
+	for _, h := range e.Hosts[3:] {
+		h.Overload = 100 * time.Millisecond
+		h.Node.Env.Outages.Hosts.Add(int(e.Host("d").ID))
+	}
+	searches := e.searchesIn(seconds * time.Second)
+	if t.Logf("%d searches in %d s", searches, seconds); searches > 9*seconds/2 {
+		t.Fail()
+	}
+}
+
+func TestHostThatIsWronglyReportedCutOffIsStillSought(t *testing.T) {
+	e := crowdOf(1)
+	from, d := e.Hosts[3], e.Host("d").ID
+	from.Node.Env.Outages.Hosts.Add(int(d))
+	if e.tries(from.ID, d, 4) == 0 {
+		t.Error("no search was answered")
+	}
+}

@@ -29,6 +29,8 @@ const (
 	searchOverloads, heldGap = 4, 2 * time.Second
 	// mostHeeded bounds that, near the crowd that fifty colluders can make, so that it adds little to their power.
 	mostHeeded = 280
+	// A search for a host that is reported cut off is most likely in vain, and heeds the crowd vainWeight times as much. The report may be out of date, so it is not barred.
+	vainWeight = 8
 	// Where only floods get through, searches carry the messages, and a long wait would only make the next one larger.
 	// So one to a host that has answered waits lifelineGap at most, while the mesh is within its budget.
 	lifelineGap, lifelineCrowd = 1500 * time.Millisecond, 80
@@ -99,6 +101,9 @@ func (r *Router) Searches(to core.HostID) bool {
 	others := int(r.crowd.sizeAt(now))
 	if hold > 0 {
 		others = max(others, min(others*others, mostHeeded))
+	}
+	if r.env.Outages.CutOff(to) && !d.reached {
+		others *= vainWeight
 	}
 	since, gap := r.searchedAt, time.Duration(others)*crowdGap-searchGap
 	if d.searchGap == 0 {
