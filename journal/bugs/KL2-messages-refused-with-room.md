@@ -81,3 +81,15 @@ The scenario misses no owed message, and is an ordinary case again. Of all its m
 
 **Fix.** No rate is believed until the bytes that it rests on come to as many as are on their way. `TestPathIsNotCalledFullBeforeItHasAnsweredTheBacklog` shows it.
 In 36 simulated runs with bursts of two or three large messages, on a path with room, 24 messages are refused, from 108. The wide runs were not repeated.
+
+## An ordinary day on 800 slow hosts
+
+**How it showed.** In model-run tests at full size, with no intruder, 0.5 to 5% of the messages that had room were given up.
+
+**Causes.** A hub gave its agent one update a tick. Senders took a hub's pauses for a queue of their own. Flows left a dead hub late, and opened their detour's window slowly.
+
+**Fixes and their costs** are in [mail-ordinary-day.md](../mail-ordinary-day.md). The first may also be the cause of EZ2, which was not run again.
+
+**Tests.** `TestHubWithLongTicksGivesItsAgentAllThatComes`, `TestIdleSenderKeepsItsRateThroughAHubThatPutsRoundsFirst` and `TestFlowSoonTakesALongWayRoundAHubThatDies`.
+
+**What is left.** Hubs that votes fill under attack, paths whose links have no declared rate, and the first seconds of a link that is far slower than declared.
