@@ -85,7 +85,7 @@ type Env struct {
 	Idle Signal
 	// Flush fires after Idle, for the relay to write its frames.
 	Flush Signal
-	// Hurry has this host's own messages leave with this Flush, and be read at once by the next host. It is for an agent that awaits each answer.
+	// Hurry has messages leave with this Flush, and be read at once by the next host. It is for an agent that awaits each answer.
 	Hurry Signal
 	// Leaving fires a moment before the process ends for another release.
 	Leaving Signal

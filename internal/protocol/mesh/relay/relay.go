@@ -153,8 +153,6 @@ type link struct {
 	filledAt time.Duration
 	// eager says that what is queued has waited for the link already.
 	eager bool
-	// hasOwn says that messages of this host's are queued, and hurried that they leave with the next flush.
-	hasOwn, hurried bool
 	// urgentDue is when the first of the urgent packets must leave, and auditDue the first audit.
 	urgentDue, auditDue time.Duration
 	// packets are those that are about to leave. So many of the first press, and so many have gone ahead. full says that more would not fit.
@@ -174,7 +172,7 @@ func New(env *core.Env) *Relay {
 	env.Tick.Watch(r.readInTick)
 	env.Ticked.Watch(r.endTick)
 	env.Idle.Watch(r.TakeFrames)
-	env.Hurry.Watch(r.hurry)
+	env.Hurry.Watch(func() { r.hurried = true })
 	env.Flush.Watch(r.flush)
 	env.LinkUp.Watch(r.linkUp)
 	env.LinkDown.Watch(r.linkDown)
@@ -322,7 +320,6 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 	if haste == afterAuditDelay && !packet.Flooded && len(packet.Raw) >= minBudget { // It is worth a frame of its own.
 		l.auditDue = now
 	}
-	l.hasOwn = l.hasOwn || haste == withBulk && from == r.env.Self
 	if haste == withBulk && !packet.Flooded {
 		r.env.ShortenTick(max(core.TickGap/4, journey/time.Duration(packet.Route().Len())))
 	}

@@ -72,25 +72,6 @@ func TestRoundsLeaveAtOnceAndMessagesShareFrames(t *testing.T) {
 	}
 }
 
-func TestHurriedMessagesHastenOnlyTheirOwnLink(t *testing.T) {
-	m := newMesh(t, "a-h h-b h-c")
-	const hurries = 200
-	m.every(5*time.Millisecond, time.Second, func() {
-		m.send("a h b", core.ClassMessage, "bulk")
-		m.Host("h").Do(func(n *node.Node) {
-			n.Relay.Send(m.path("h c"), core.PortMail, core.ClassMessage, []byte("urgent"))
-			n.Env.Hurry.Fire()
-		})
-		m.Host("a").Do(func(n *node.Node) { n.Env.Hurry.Fire() })
-	})
-	if got := m.relay("c").Stats().FramesReceived; got < hurries-1 {
-		t.Errorf("%d hurried messages came in %d frames", hurries, got)
-	}
-	if got := m.relay("b").Stats().FramesReceived; got > 45 || len(m.at("b")) < hurries*3/4 {
-		t.Errorf("%d messages that the hub only carried came in %d frames", len(m.at("b")), got)
-	}
-}
-
 // An operator's audit fetches a log a page at a time, so it would pay that wait at each hop for each page.
 func TestLargeAuditWaitsForNoFrameToRideIn(t *testing.T) {
 	m := newMesh(t, "a-b b-c")
