@@ -24,9 +24,9 @@ func TestATableMultipliesAsTheLibraryDoes(t *testing.T) {
 		}
 	}
 	tables := map[*curve.EdwardsPoint]*multiples{curve.ED25519_BASEPOINT_POINT: baseMultiples()}
-	for n := range byte(8) {
+	for n := range byte(4) {
 		point := Standard.NewSigner(Seed{n}).Public().point()
-		tables[point] = []*multiples{multiplesOf(point, keyBits, keyPasses), multiplesOf(point, wideBits, 1)}[n%2]
+		tables[point] = multiplesOf(point, keyBits, keyPasses)
 	}
 	for point, table := range tables {
 		sums := make([]edwards, len(factors))

@@ -18,8 +18,6 @@ const (
 	keyBits, keyPasses  = 5, 4
 	// maxFavoured leaves room for the keys that prove frequent.
 	maxFavoured = maxTables - 96
-	// A key that has had wideUses, as a neighbour's soon has, gets a table that needs no doublings. That takes 222 KiB, and as long to build as 50 checks.
-	wideUses, wideBits, maxWide = useWindow / 16, 7, 16
 )
 
 // baseMultiples takes 384 KiB.
@@ -31,7 +29,7 @@ type frequent struct {
 	// checks counts those of the window, and untilBuild those that must still come before the next table.
 	checks, untilBuild int
 	uses               map[Public]int
-	tables, wide       map[Public]lazyTable
+	tables             map[Public]lazyTable
 	// favoured keys keep their tables, used or not.
 	favoured map[Public]bool
 }
@@ -78,7 +76,7 @@ func (f *frequent) nonceOf(signed *Signed) (nonce edwards, ok bool) {
 
 func (f *frequent) begin() {
 	if f.uses == nil {
-		f.uses, f.tables, f.wide = map[Public]int{}, map[Public]lazyTable{}, map[Public]lazyTable{}
+		f.uses, f.tables = map[Public]int{}, map[Public]lazyTable{}
 	}
 }
 
@@ -109,7 +107,6 @@ func (f *frequent) use(key Public) lazyTable {
 	f.begin()
 	if f.checks++; f.checks == useWindow {
 		maps.DeleteFunc(f.tables, func(key Public, _ lazyTable) bool { return f.uses[key] < minUses/2 && !f.favoured[key] })
-		maps.DeleteFunc(f.wide, func(key Public, _ lazyTable) bool { return f.uses[key] < wideUses/2 })
 		for key := range f.uses {
 			if f.uses[key] /= 2; f.uses[key] == 0 {
 				delete(f.uses, key)
@@ -119,14 +116,7 @@ func (f *frequent) use(key Public) lazyTable {
 	}
 	f.uses[key]++
 	f.untilBuild = max(f.untilBuild-1, 0)
-	if table := f.wide[key]; table != nil {
-		return table
-	}
 	table, has := f.tables[key]
-	if has && f.uses[key] >= wideUses && len(f.wide) < maxWide && f.untilBuild == 0 {
-		f.wide[key], f.untilBuild = sync.OnceValue(func() *multiples { return key.tableOf(wideBits, 1) }), buildGap
-		return f.wide[key]
-	}
 	if has {
 		return table
 	}
@@ -137,13 +127,11 @@ func (f *frequent) use(key Public) lazyTable {
 	return f.tables[key]
 }
 
-func (p Public) table() *multiples { return p.tableOf(keyBits, keyPasses) }
-
-// tableOf has the multiples of a key's negative. It returns nil for a key that Validate refuses.
-func (p Public) tableOf(bits, passes int) *multiples {
+// table has the multiples of a key's negative. It returns nil for a key that Validate refuses.
+func (p Public) table() *multiples {
 	point := p.point()
 	if point == nil {
 		return nil
 	}
-	return multiplesOf(point.Neg(point), bits, passes)
+	return multiplesOf(point.Neg(point), keyBits, keyPasses)
 }

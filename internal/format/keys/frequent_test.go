@@ -58,10 +58,10 @@ func TestATableChangesNoVerdict(t *testing.T) {
 	}
 	stranger := signedBy(Standard.NewSigner(Seed{2}), Hash{3})
 	byTable, byLibrary := 0, 0
-	for i, signed := range slices.Concat(cases, cases) {
-		suite, uses := &standard{}, []int{minUses, wideUses}[i/len(cases)]
+	for _, signed := range cases {
+		suite := &standard{}
 		want := suite.verifyAlone(&signed)
-		for range uses {
+		for range minUses {
 			suite.frequent.use(signed.Key)
 		}
 		passed := []bool{false}
@@ -106,27 +106,6 @@ func TestTablesAreBoundedAndFollowTheKeysInUse(t *testing.T) {
 	}
 	if len(f.tables) != 1 || f.use(last)() == nil {
 		t.Errorf("%d keys have tables, want only the one still in use", len(f.tables))
-	}
-}
-
-func TestOnlyAFewOfTheBusiestKeysHaveWideTables(t *testing.T) {
-	var f frequent
-	busy, rare := Standard.NewSigner(Seed{1}).Public(), Standard.NewSigner(Seed{2}).Public()
-	for n := range useWindow {
-		if f.use(busy); n%32 == 0 {
-			f.use(rare)
-		}
-	}
-	if got, other := f.use(busy)().passes, f.use(rare)().passes; got != 1 || other != keyPasses {
-		t.Errorf("a check takes %d passes under the busy key, and %d under the rare one", got, other)
-	}
-	for n := range 8 * useWindow {
-		if f.use(Public{byte(n % (maxWide + 8))}); len(f.wide) > maxWide {
-			t.Fatalf("%d keys have wide tables", len(f.wide))
-		}
-	}
-	if len(f.wide) != maxWide || f.wide[busy] != nil {
-		t.Errorf("%d keys have wide tables, want the first %d of those still in use", len(f.wide), maxWide)
 	}
 }
 
