@@ -42,7 +42,9 @@ func TestJoinedGapThatBeginsWithADoubtedOneSaysNothingAgainstNewMessages(t *test
 	})
 	mesh.Run(10 * time.Second)
 	var receipts []mailbox.Receipt
-	a.Do(func(n *node.Node) { n.Mailbox.Receipts(toHere(1), func(all []mailbox.Receipt, _ error) { receipts = all }) })
+	a.Do(func(n *node.Node) {
+		n.Mailbox.Receipts(toHere(1), func(all []mailbox.Receipt, _ error) { receipts = all })
+	})
 	mesh.Run(time.Second)
 	if len(receipts) != count {
 		t.Fatalf("the receipts are %v", receipts)
