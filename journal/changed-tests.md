@@ -671,3 +671,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `TestMessagesOnAThinLineLeaveMostRoundsTimeToSpare` | It is new, for [KL1](bugs/KL1-slow-steps.md), and demands three quarters of its rounds in time | No older test is weaker. `TestMessagesOnAThinLineMakeNoRoundLate` demands all, and is expected to fail |
 | The desk's stand-in gateways, and the nights' reports of version 7 | The first say `explains`, as gateways do, and the second do not | As strict. No story or judge changed |
 | Three tests of the console's lists of hosts, and the desk's test of a resume | They await commas between the names, and the advice that follows a resume | As strict, and stricter. The old ones demanded [IV11](bugs/IV11-times-lists-and-advice-on-the-console.md) |
+| `TestFlowsCrossRingsInTimeWhateverTheSeed`, the expected failure of [KL3](bugs/KL3-slow-past-droppers.md) | It has 100 flows and 14 droppers, for 40 and 8, and begins with seed 4. A change of timing had redrawn its seeds, and it found no failing one in its 10 minutes | Stricter: more flows past more droppers, with the same limit of 5 s. The passing test of rings keeps 40 and 8 |

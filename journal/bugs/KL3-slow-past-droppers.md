@@ -63,3 +63,8 @@ With homes the second search is the first wide one. Putting it off let more mess
 | With trails | 1.2, 1.6, 1.9, 2.0, 2.4, 2.8 |
 
 That is one seed's gain, and sets no bound.
+
+## The test's load
+
+With 40 flows and 8 droppers about one seed in thirty fails, and each change of timing draws them anew. After [the changes for hubs](../mail-ordinary-day.md) the sweep found none in its 10 minutes, though nothing here was fixed.
+It now has 100 flows and 14 droppers. Four of the seeds 0 to 5 then fail.

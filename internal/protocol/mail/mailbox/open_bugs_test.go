@@ -58,12 +58,12 @@ func expireBehindSlowAnswers(t *testing.T, delay time.Duration) {
 	mesh.Run(8 * time.Second)
 }
 
-// About one seed in thirty fails. The sweep begins with one that has, and stops at the first.
+// With so many flows and droppers, over half of the seeds fail. The sweep begins with one that has, and stops at the first.
 func TestFlowsCrossRingsInTimeWhateverTheSeed(t *testing.T) {
 	tooltest.Heavy(t)
 	t.Parallel()
 	tooltest.ExpectFailure(t, "KL3", "a message from host")
-	for seed := uint64(25); seed < 85 && !t.Failed(); seed++ {
-		crossRings(t, seed)
+	for seed := uint64(4); seed < 64 && !t.Failed(); seed++ {
+		crossRings(t, 100, 14, seed)
 	}
 }

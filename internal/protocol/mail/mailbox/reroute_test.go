@@ -143,12 +143,12 @@ func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
 // M2 allows 5 s.
 func TestFlowsCrossRingsPastRelaysThatPassOnlyFloods(t *testing.T) {
 	tooltest.Heavy(t)
-	eachSeed(t, crossRings)
+	eachSeed(t, func(t *testing.T, seed uint64) { crossRings(t, 40, 8, seed) })
 }
 
-func crossRings(t *testing.T, seed uint64) {
-	c := newCrossing(t, "rings.csv", 40, seed)
-	droppers := c.draw(8)
+func crossRings(t *testing.T, flows, faulty int, seed uint64) {
+	c := newCrossing(t, "rings.csv", flows, seed)
+	droppers := c.draw(faulty)
 	c.corrupt(droppers, dropAll)
 	c.load(10 * time.Second)
 	c.Run(2 * time.Second)
