@@ -9,7 +9,7 @@ The run was `ordinary-day` at a slowdown of 3.5, for 16 s, on five machines with
 | --: | --- | --- | --- |
 | About 500,000 expired | To the agents of a few hubs, most by paths with a round trip under 2 s | A host gave its agent 128 KiB, and the next update waited for the tick's end. A full hub has one or two ticks a second, and got 2 MB | A full update is followed by the next, as a chore of its own |
 | About 310,000 refused | Through those hubs. Two fifths were from hosts that carry few votes | A sender allowed for a hub's pauses by its own load. Any other took them for a queue, and closed its window to 7 to 10 kB | Where all of a path's links are declared fast, pauses count as no queue |
-| About 30,000, once those were gone | Round a hub that had died | Routes ignored the reports of lost links. A flow timed out after about 4 s, and guessed for 2.7. Its detour had 15 hops and a round trip of 2 to 3 s, and began with a window of 16 kB | Routes go round lost links. A fast path's first answer opens its window to a 128th of its rate |
+| Most of the 36,000 that were then left | Round a hub that had died | Routes ignored the reports of lost links. A flow timed out after about 4 s, and guessed for 2.7. Its detour had 15 hops and a round trip of 2 to 3 s, and began with a window of 16 kB | Routes go round lost links. A fast path's first answer opens its window to a 128th of its rate |
 
 ## What each gains
 
@@ -19,6 +19,8 @@ At full size, one run each. The first lost much more time to others on its machi
 | --- | --: | --: | --: |
 | 8671e1ed | 797,857 | 9.0 | 909 |
 | The first two rules, as trial switches | 36,383 | 3.9 | 808 |
+
+That is 0.22% of all, and the goal is under 0.1. The later rules were measured only in the simulator.
 
 Each by itself, in the simulator. The tests are in `mailbox/hubs_test.go`.
 
@@ -33,7 +35,7 @@ The last rule is for the hubs' loops: at full size the mesh flooded 15 to 40 sea
 
 ## What it costs
 
-- **A link that is far slower than declared passes for a hub** until its end has reported it, which took 4 s. At 20 kB a second, where 100 Mbit/s were declared, about 85 of 320 messages with 8 s to live expired that had been refused. It then carried a tenth to a fifth less. At 200 kB a second nothing changed.
+- **A link that is far slower than declared passes for a hub** until its end has reported it, which took 4 s. At 20 kB a second, where 100 Mbit/s were declared, about 85 of 320 messages with 8 s to live expired that had been refused. The link delivered a third fewer of those, and a tenth to a fifth fewer of messages with 30 s to live. At 200 kB a second nothing changed.
 - **A hub that is truly over its capacity** now lets messages expire that were refused. On 48 hosts seven times slow, under attack and with 5 s to live, three runs with these windows gave up 3,498, 55,174 and 21,378, against 21,021 in one without. The last two also had switches from the table below, and the votes' load differed widely.
 - A search for a host that is wrongly reported cut off waits longer in a crowd, until the report is mended.
 
