@@ -13,8 +13,8 @@ import (
 
 // An opener that has a quorum waits for the ballots that could change the result, until the time that is left is what
 // its later steps need. For a ballot that is due, it reckons with steps as they usually go. For any other it keeps
-// the time for a timeout and floods. Only the first wave of ballots is never cut short, however slow it is: those
-// are sure to come, and a forecast is not. Once a winner has come just too late for that, the next close votes wait for
+// the time for a timeout and floods. Only the first wave of ballots is not cut short, while each lull's worth of it
+// could decide: those are sure to come, and a forecast is not. Once a winner has come just too late for that, the next close votes wait for
 // all that is due, or each retry would end the same way. journal/close-votes.md has what else was tried.
 
 const (

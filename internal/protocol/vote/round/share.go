@@ -177,10 +177,13 @@ func (sl *slot) closersAreAtIt() bool {
 
 // patience returns how long a closer's step waits before it has replies flooded. No deadline presses it, and floods would take the rounds' room.
 func (sl *slot) patience() time.Duration {
-	if !sl.rationed() && !sl.env.ShortOfCPU() && !sl.auth.manyAreBehind() {
-		return 0
+	switch {
+	case sl.rationed() || sl.env.ShortOfCPU():
+		return min(sl.Deadline, 2*quorum.Pace(sl.Agreement))
+	case sl.auth.manyAreBehind():
+		return turnLength(sl.Agreement)
 	}
-	return min(sl.Deadline, 2*quorum.Pace(sl.Agreement))
+	return 0
 }
 
 // tire ends the lists of a patient closer, which may be nil, soon after its first. Later turns have their own, and all those of a split's last seconds would flood together when it heals.

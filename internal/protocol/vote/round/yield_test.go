@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -133,5 +134,37 @@ func TestClosersThatHearNoQuorumInManyAuthoritiesSendFewLists(t *testing.T) {
 	m.Run(5 * period)
 	if sent := lists() - before; len(closers) < crowd || sent > 2*uint64(len(closers)) {
 		t.Errorf("%d closers sent %d lists", len(closers), sent)
+	}
+}
+
+func TestIdleHostsCloseThreeAuthoritiesSlotsPastDroppersWithinTwoPeriods(t *testing.T) {
+	const authorities = 3
+	body := sim.Layout(complete(11))
+	for i := 1; i < authorities; i++ {
+		body.Authorities = append(body.Authorities, body.Authorities[0])
+		body.Authorities[i].Name = fmt.Sprint("other-", i)
+	}
+	w := worldOf(t, sim.Options{Body: body})
+	w.delayLinks(10 * time.Millisecond)
+	w.tap = func(_ core.HostID, c *quorum.Call) bool { return c.View > 0 || c.Kind != quorum.CallEndorse }
+	w.Run(3*period - w.Now()%period + 5*time.Millisecond)
+	slot := w.slot()
+	for id := range manifest.AuthorityID(authorities) {
+		sure(w.Hosts[0].Propose(id, question("q")))
+	}
+	w.Run(period * 3 / 4)
+	for _, h := range w.Hosts {
+		deliver := h.Node.Env.Ports[core.PortGather]
+		h.Node.Env.Ports[core.PortGather] = func(p core.Packet) {
+			if p.Flooded || p.Payload[0] != gather.KindReply {
+				deliver(p)
+			}
+		}
+	}
+	w.Run(period/4 + 2*period)
+	for id := range manifest.AuthorityID(authorities) {
+		if known := w.Hosts[0].Node.Rounds.Known(id, slot, 1); len(known) == 0 || known[0].Record == nil {
+			t.Errorf("the slot of authority %d is still overdue", id)
+		}
 	}
 }
