@@ -116,8 +116,11 @@ func (c *Call) chooseWays() {
 	if len(c.voters) > 0 && (last == nil || s.tree != nil && s.tree.Manifest != c.g.env.Manifest() || !s.flooding && c.g.trees.Broken(s.tree)) {
 		s.chooseTree(c.voters, m.Audience)
 	}
+	if s.hushed() {
+		m.Flood, s.flooding, s.braced, s.suspect = nil, false, false, false
+	}
 	// While floods carry a series, its first call's replies are enough to try the tree with.
-	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding) {
+	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding || last.treeMayWin()) {
 		c.tree = s.tree
 	}
 	if len(c.voters) == 0 {
@@ -126,6 +129,12 @@ func (c *Call) chooseWays() {
 	if s.flooding || (s.braced || s.suspect) && len(c.voters) > 0 {
 		m.FloodAll, m.Flood, s.suspect = true, nil, false
 	}
+}
+
+// treeMayWin reports whether the next step may end sooner with this call's tree beside its floods, since a tree waits for no beat.
+// The silence between its replies and theirs must bring no list.
+func (c *Call) treeMayWin() bool {
+	return c.tree != nil && 3*c.routed.Count() >= 2*c.quorum() && c.series.longestTimeout() > core.FloodWait(c.g.env.Manifest())
 }
 
 // spareSlowLinks keeps a later step from the voters behind slow links, if the last had a quorum without them. They still vote, and are told the outcome.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -159,5 +160,31 @@ func TestCallerCannotPushAVoterOverTheJunctionsAllowance(t *testing.T) {
 		if stats := d.Host("a").Node.Gather.Stats().Junction; stats.Limited > 0 || stats.Checked < 50 {
 			t.Errorf("with a period of %v, a counts %+v", period, stats)
 		}
+	}
+}
+
+// floodedStepsOnATree counts a round's later calls that order all to flood, and those of them that also name a tree.
+func floodedStepsOnATree(opener *node.Node, round func()) (flooded, onATree int) {
+	opener.Env.Net = tapped{opener.Env.Net, func(course block.Course, m gather.CallMessage) {
+		if m.FloodAll && m.Attempt == 0 && m.Ends != 0 {
+			if flooded++; len(course.Tree) > 0 {
+				onATree++
+			}
+		}
+	}}
+	round()
+	return flooded, onATree
+}
+
+func TestFloodedStepsKeepATreeOnlyIfItBringsMostOfAQuorum(t *testing.T) {
+	p := newFork()
+	if flooded, onATree := floodedStepsOnATree(p.Host("a").Node, func() { p.run() }); flooded == 0 || onATree != flooded {
+		t.Errorf("after the tree had brought 6 of 7, %d of %d flooded steps kept it", onATree, flooded)
+	}
+	d := newDetour(t)
+	d.round()
+	d.dropRouted("x", "q")
+	if flooded, onATree := floodedStepsOnATree(d.Host("a").Node, func() { d.round() }); flooded == 0 || onATree > 0 {
+		t.Errorf("after the tree had brought nothing, %d of %d flooded steps kept it", onATree, flooded)
 	}
 }

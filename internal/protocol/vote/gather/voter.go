@@ -121,8 +121,9 @@ func (g *Gatherer) hear(p core.Packet) {
 	}
 	in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age, route: p.Up, widened: m.widens(g.env.Self)}
 	if m.Sounding {
-		heard.in = in
-		in.SendBy(in.route, nil)
+		if heard.in = in; g.opens(p.Origin, m.Authority) && m.Audience.Count() <= sounded {
+			in.SendBy(in.route, nil)
+		}
 		return
 	}
 	// If only a list gets here, the tree is broken.
