@@ -669,6 +669,9 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The schedules' judge of an agent's order | A named slot changes no rank across a decision that names none, as in [LP3](bugs/LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | It demands the order of arrival there, where it demanded the reverse. A second reader has since agreed |
 | `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow` | A letter counts as taken when `Send` takes it. It needed a receipt too, which a new disk now withholds | It follows every letter that it did, and more. A second reader has since agreed |
 | `TestMessagesOnAThinLineLeaveMostRoundsTimeToSpare` | It is new, for [KL1](bugs/KL1-slow-steps.md), and demands three quarters of its rounds in time | No older test is weaker. `TestMessagesOnAThinLineMakeNoRoundLate` demands all, and is expected to fail |
-| The desk's stand-in gateways, and the nights' reports of version 7 | The first say `explains`, as gateways do, and the second do not | As strict. No story or judge changed |
-| Three tests of the console's lists of hosts, and the desk's test of a resume | They await commas between the names, and the advice that follows a resume | As strict, and stricter. The old ones demanded [IV11](bugs/IV11-times-lists-and-advice-on-the-console.md) |
-| `TestFlowsCrossRingsInTimeWhateverTheSeed`, the expected failure of [KL3](bugs/KL3-slow-past-droppers.md) | It has 100 flows and 14 droppers, for 40 and 8, and begins with seed 4. A change of timing had redrawn its seeds, and it found no failing one in its 10 minutes | Stricter: more flows past more droppers, with the same limit of 5 s. The passing test of rings keeps 40 and 8 |
+| The desk's stand-in gateways, and the nights' reports of version 7 | The first say `explains`, as gateways do, and the second do not | As strict. No story or judge changed. A second reader has since agreed |
+| Three tests of the console's lists of hosts, and the desk's test of a resume | They await commas between the names, and the advice that follows a resume | As strict, and stricter. The old ones demanded [IV11](bugs/IV11-times-lists-and-advice-on-the-console.md). A second reader has since agreed |
+| `TestFlowsCrossRingsInTimeWhateverTheSeed`, the expected failure of [KL3](bugs/KL3-slow-past-droppers.md) | It has 100 flows and 14 droppers, for 40 and 8, and begins with seed 4. A change of timing had redrawn its seeds, and it found no failing one in its 10 minutes | Stricter: more flows past more droppers, with the same limit of 5 s. The passing test of rings keeps 40 and 8. A second reader has since agreed, since M2 owes these messages: links have no cap, and only flows with an honest path are judged. In seed 4 the slowest takes 1.4 s with no dropper, 7.1 s with them, and 12 s if only those 82 flows send. A heavier case fails more easily, so it will not show a fix of the lighter one |
+| `TestModbusWithPymodbusAndMbpoll` | It waits until the gateway has confirmed the last flow order, before it kills the server | Stricter, and the old one was wrong. An earlier try could have written the same value, so the kill could leave a second order missed. The kill and the counts are the same |
+| `TestMessagesHaveTheirPublishedEncoding` of calls | A call has one more byte, which marks a sounding | As strict. The bytes are those of [the reference](../spec/routing.md) |
+| The expected failures of LG8, LN9, LN11 and LW3's first try, and `TestCloseOntoAFaultNeedsAttention` | The first four must now pass, and the last goes on to an `acknowledge` | Stricter. No story or judge was eased |

@@ -305,3 +305,29 @@ func TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment(t *testing.T) {
 		b.want(0, "trip=1", "")
 	})
 }
+
+// crashAtATrip lets no write end once the device has carried out a step's trip, and then restarts the gateway.
+func crashAtATrip(t *testing.T, firstAnswer error) {
+	onTable(t, tabled, func(b *bench) {
+		tripped := make(chan struct{})
+		b.with(func() {
+			b.answer = firstAnswer
+			b.witness = func(s *site, _ string, _ field.Command) { s.diskDelay = time.Hour; close(tripped) }
+		})
+		b.rotate(ours)
+		b.with(func() { b.answer = nil })
+		<-tripped
+		b.stop()
+		b.with(func() { b.diskDelay, b.witness = 0, nil })
+		b.restart(second)
+		time.Sleep(second)
+		b.wantMover(switchgear.ByStep)
+	})
+}
+
+func TestFirstTryIsOnRecordBeforeItLeaves(t *testing.T) { crashAtATrip(t, nil) }
+
+func TestSecondTryIsOnRecordBeforeItLeaves(t *testing.T) {
+	tooltest.ExpectFailure(t, "LW3", "it was moved by")
+	crashAtATrip(t, field.ErrRefused)
+}

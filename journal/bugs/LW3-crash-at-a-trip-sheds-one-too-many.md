@@ -1,6 +1,8 @@
 # LW3: a gateway that crashes at a trip makes the order shed one feeder too many
 
-State: limit
+State: partly fixed
+
+Known issue (wrong): If a gateway crashes just at a dispatcher's trip that is tried again, or while its disk is slow or failing, that feeder is not counted, and one more is shed. The screen names it. Close it by name.
 
 Found by a model-run test of the fixes, on real hosts. It was the cost of the fix of [KN6](KN6-crews-opening-counts-as-shed-after-a-crash.md): version 7 counted such a feeder, also if a crew had opened it.
 
@@ -12,6 +14,9 @@ Found by a model-run test of the fixes, on real hosts. It was the cost of the fi
 - **Cost.** A dispatcher's trip leaves a write or two later. A sag's waits only if it comes for the same breaker just then.
 - **Limit.** A disk and a breaker cannot change in one step, so some pair of runs always looks the same after a crash.
   If the record is stored, the trip still in line, and a crew opens that feeder while the gateway is down, it counts as shed, as in [K1](K1-opening-just-after-a-trip.md). It has no permit, so the mesh never closes it.
-  If the disk takes over 0.25 s, the trip goes without its record, and a crash just then sheds one more, which the screen names. So does one at a trip that is tried again.
+- **What is left.** A trip goes without its record if it is tried again, or if the disk fails or takes over 0.25 s. A crash just then sheds one more.
+  We called that a limit too, and a second reading did not agree. Those runs look like a crew's opening only because the gateway does not write, or does not wait. One refusal and one crash on a sound disk are enough.
+- **Expected failure.** `TestSecondTryIsOnRecordBeforeItLeaves`. `TestFirstTryIsOnRecordBeforeItLeaves` is the same with no refusal, and passes.
 - **Not chosen.** To store each trip when its turn on the line comes. Fifty breakers of one device would wait for fifty writes, and so would a sag's trips behind them.
   To store the later tries too. The state would then say "on its way" for much of the time in which a device refuses, which is when crews go out.
+- **Not tried.** To store a later try only while it is in flight, and end the record at its refusal, as for the first.

@@ -1264,7 +1264,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LT4](LT4-half-a-round-trip-is-halved-again.md) | A delay under "one way = RTT/2" was halved | fixed |
 | [LW1](LW1-reserve-stays-closed-after-a-dead-line.md) | A reserve stayed closed after a dead line | fixed |
 | [LW2](LW2-unwatched-close-counts-as-after-the-order.md) | A close that nobody saw was said to have come after the order | fixed |
-| [LW3](LW3-crash-at-a-trip-sheds-one-too-many.md) | A gateway that crashes at a trip makes the order shed one feeder too many | limit |
+| [LW3](LW3-crash-at-a-trip-sheds-one-too-many.md) | A gateway that crashes at a trip makes the order shed one feeder too many | partly fixed |
 | [LW4](LW4-ended-marks-of-a-renamed-feeder-come-back.md) | A renamed feeder's ended marks came back at a blank desk | fixed |
 | [LW5](LW5-sound-close-is-called-a-trip.md) | A sound close was called a trip by protection | fixed |
 | [MV2](MV2-gap-vouches-for-an-old-message.md) | "open" followed "close" after a receiver had moved away and back | fixed |
