@@ -48,6 +48,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | Where does a round's CPU go? | [vote-path-costs](vote-path-costs.md), [fixed-costs](fixed-costs.md) | |
 | How do trees get round a fixed set of droppers? | [inquests](inquests.md) | |
 | What fills a slow hub, and why did it miss rounds? | [hub-time](hub-time.md), [hub-costs](hub-costs.md), [slow-hosts-at-full-size](slow-hosts-at-full-size.md) | |
+| Can a hop be made cheap? | [cheaper-hops](cheaper-hops.md) | |
 | Where do the time and the CPU go at full size? | [where-the-time-goes](where-the-time-goes.md) | |
 
 ## Relaying and load
@@ -63,6 +64,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | What gives way when CPU is short? | [budget](budget.md), [sparing-cuts](sparing-cuts.md), [late-openings](late-openings.md), [held-replies](held-replies.md), [overload](overload.md), [mail-overload](mail-overload.md), [mail-slices](mail-slices.md) | [admission](admission.md) |
 | Why did a day with no intruder cost as much as an attack? | [ordinary-day](ordinary-day.md) | |
 | Which library signs frames? | [ed25519-library](ed25519-library.md) | |
+| How does an overloaded mesh learn that an attack is over? | [soundings](soundings.md) | |
 | What may catching up cost? | [catching-up](catching-up.md) | |
 | How does background work keep out of the rounds' way? | [background](background.md) | |
 | What does an idle host send? | [idle-traffic](idle-traffic.md) | |
@@ -81,6 +83,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md), [mail-queues](mail-queues.md), [mail-thin-lines](mail-thin-lines.md), [links-checked](links-checked.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
 | How does a flow find an honest path? | [mail-credit](mail-credit.md), [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |
 | Where does a message's CPU go? | [mail-slices](mail-slices.md), [mail-tick](mail-tick.md), [mail-pipe](mail-pipe.md), [mail-at-hubs](mail-at-hubs.md) | [mail-costs](mail-costs.md) |
+| Why did an ordinary day give up messages? | [mail-ordinary-day](mail-ordinary-day.md) | |
 | What if a record does not parse? | [mail-records](mail-records.md) | |
 | Can a consumed message still be read? | [mail-secrets](mail-secrets.md) | |
 

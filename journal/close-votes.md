@@ -95,3 +95,15 @@ Eleven variants of `close-and-uneven` were played, once each: links of 6 to 12 m
 Two tests had demanded the old answers: `TestBallotsBehindALateAbstentionAreWaitedFor`, whose successor has one voter more, and `TestVotesHeldForASilentAgentAreWaitedForOnLongPaths`.
 
 Both have their old demands again: see [RV1](bugs/RV1-close-vote-is-never-won.md).
+
+## Real slack
+
+At full size, nine misses in ten were close votes, each just late ([IL2](bugs/IL2-close-votes-are-just-late.md)). Two rules changed together, and were not timed apart:
+
+- The later steps get as much more as they have lately overrun their reckoning, and at least a twelfth of the deadline.
+- The first wave is over once a third of a step brings fewer ballots than the result still needs. Before, any one ballot kept it going.
+
+[The runs](full-size-runs.md#version-8) compare the builds.
+
+**What it costs.** A deciding ballot that comes within about 170 ms of the last possible moment is given up. A second reading swept 108 such cases, on links of 100 to 200 ms. In two, a winner in time became an inconclusive tally.
+[RV1](bugs/RV1-close-vote-is-never-won.md)'s rule then makes the retry wait for it.

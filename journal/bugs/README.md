@@ -1187,7 +1187,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [KN6](KN6-crews-opening-counts-as-shed-after-a-crash.md) | A crew's opening counted as shed after a gateway's crash | fixed |
 | [KN7](KN7-spare-counts-a-voter-that-died-while-cut-off.md) | The spare counted a voter that had died while it was cut off | fixed |
 | [KN8](KN8-incident-clears-a-host-on-an-old-roll-call.md) | `incident` cleared a host on an old roll call | fixed |
-| [KN9](KN9-mesh-stays-down-after-an-attack.md) | The mesh stays down after an attack on slow hosts has ended | open |
+| [KN9](KN9-mesh-stays-down-after-an-attack.md) | The mesh stays down after an attack on slow hosts has ended | partly fixed |
 | [KN10](KN10-damaged-host-gives-its-gateway-no-order.md) | A host that waited for a dead neighbour gave its gateway no order | fixed |
 | [KN11](KN11-slewed-clock-hides-steps.md) | A clock that was slewed hid steps from a desk, and a resume from a gateway | fixed |
 | [KN12](KN12-conviction-fails-a-round.md) | A conviction in mid-round fails a round that needs the culprit | open |
@@ -1279,3 +1279,6 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [RV23](RV23-conviction-and-a-reboot-stop-voting.md) | A conviction and a reboot stopped all rounds while a handover waited | fixed |
 | [RV24](RV24-rotated-culprit-is-awaited-as-a-referee.md) | A voter that was convicted under its next key was still awaited as a referee | fixed |
 | [RV26](RV26-dead-closer-fills-the-limit-unnamed.md) | A dead closer's feeders filled the limit, and nothing named it | fixed |
+| [IL2](IL2-close-votes-are-just-late.md) | Close votes were late by a few hundredths of a second | partly fixed |
+| [SN1](SN1-relay-passes-only-soundings.md) | A relay that passes only soundings costs a swamped opener rounds | open |
+| [SN2](SN2-standby-keeps-a-refused-proposers-claim.md) | A standby kept a refused proposer's claim, and the slot stayed empty | fixed |
