@@ -264,3 +264,59 @@ One machine holds one dilated run of 800 hosts at a time, in 5 to 12 minutes. Gr
 1. Does the mesh come back after an attack that it cannot carry, and what keeps it down?
 2. Why are close votes late at the edge, and which messages are given up on an ordinary day?
 3. How does the finished build compare with 90591010 on fresh seeds, in each scenario?
+
+## Version 8
+
+Each pair ran in turn on one seed, dilated ten times. "New" is b4032f17, but on the ordinary days it lacked the last mends of [the soundings](soundings.md). "Old" is 90591010. No run gave a wrong or lost tally, or quarantined an honest host.
+The last column is the share of its time that the worst of five machines lost to others.
+
+### After an attack that the hosts cannot carry
+
+`collapse-and-return` ran for 34 s, and messages expired after 3 s. These are rounds saved in time, of 40 a period.
+
+| Seed | Build | In the attack | After it | Lost time |
+| --- | --- | --- | --- | --: |
+| 501 | new | 0, 0, 0, 0, 0, 2, 0 | 10, and 40 seven times | 31% |
+| | old | 0, 0, 0, 0, 0, 0, 1 | 9, 9, 14, 19, 23, 22, 24, 23 | 62% |
+| 502 | new | 0, 1, 1, 1, 1, 6, 2 | 16, and 40 seven times | 18% |
+| | old | 0, 0, 0, 0, 0, 0, 3 | 7, 20, 23, 31, 33, 32, 29, 31 | 38% |
+| 503 | new | 0, 1, 1, 1, 1, 3, 4 | 12, and 40 seven times | 17% |
+| | old | 5, 1, 2, 1, 4, 4, 5 | 16, 16, 23, 30, 35, 37, 39, 38 | 25% |
+
+The old build had the worse machines each time, and on seed 501 it lost rounds even before the attack. Nothing is gained while the attack lasts.
+
+### `field-hardware` at 3.5, on one steady machine
+
+It ran for 10 s, with the attack from 2 s. A first run of the old build was thrown away, and had missed none of 69.
+
+| Seed | Build | Winnable rounds missed | Clear: p50, p99 ms | Slowest close vote | Messages that arrived | Core-seconds that the machine waited |
+| --- | --- | --- | --- | --- | --- | --: |
+| 8201 | new | 0 of 155 | 941, 1,457 | 1,703 | 99.2% | 288 |
+| | old | 80 of 155 | 1,698, missed | missed | 96.8% | 1,779: spoilt |
+| 8202 | new | 0 of 148 | 910, 1,430 | 1,612 | 99.0% | 13 |
+| | old | 0 of 154 | 1,064, 1,493 | 1,791 | 97.5% | 12 |
+| 8203 | new | 0 of 154 | 1,067, 1,436 | 1,855 | 98.5% | 42 |
+| | old | 0 of 155 | 1,063, 1,475 | 1,787 | 98.0% | 11 |
+
+**The goals of 850 ms and 1.3 s are missed.** In the two sound pairs the median gained 14% and nothing, and the p99 3 to 4%.
+
+### The other scenarios
+
+| Scenario, seed | Build | Winnable rounds missed | Clear: p50, p99 ms | Slowest close vote | Messages given up with room | Lost time |
+| --- | --- | --- | --- | --- | --- | --: |
+| `field-hardware` at 5 for 12 s, 521 | new | 70 of 165 | 1,755, missed | missed | 13% | 15% |
+| | old | 82 of 161 | 1,910, missed | missed | 19% | 32% |
+| `ordinary-day` at 3.5 for 20 s, 401 | new | 0 of 395 | 733, 1,066 | 1,685 | 0.09% | 18% |
+| | old | 0 of 395 | 776, 1,104 | 1,880 | 3.1% | 29% |
+| with agents a fifth slower, 402 | new | 0 of 383 | 817, 1,428 | 1,894 | 0.13% | 34% |
+| | old | 1 of 384 | 853, 1,447 | missed | 1.7% | 27% |
+| 403 | new | 1 of 398 | 738, 1,135 | missed | 0.03% | 10% |
+| | old | 0 of 394 | 782, 1,238 | 1,693 | 2.1% | 21% |
+| `thirty-central` for 22 s, 511 | new | 0 of 315 | 756, 1,592 | 1,735 | none | 29% |
+| | old | 0 of 311 | 724, 1,549 | 1,841 | 0.01% | 8% |
+| `fifty-colluders` for 22 s, 512 | new | 0 of 419 | 427, 704 | 1,194 | 0.01% | 32% |
+| | old | 0 of 420 | 412, 668 | 1,145 | 0.35% | 15% |
+
+- **These runs show no gain for close votes:** each build missed one on the ordinary days.
+- **At a slowdown of 5, rounds do not come back while the attack lasts.** The new build saved 20, 19, 13, 8 and 12, and left one slot with no outcome when the run ended. The old saved 19, 14, 3, 9 and 11.
+- Both builds proved all 30 cheats of `thirty-central`, and all 25 of `fifty-colluders`.

@@ -10,6 +10,37 @@ All runs had one machine of 32 AMD EPYC cores. Times are ms from the scheduled o
 
 That runs 10 s with `--dilate 10`, the attack from 2 s, and messages that expire after 5 s. [Slow time](slow-time.md) reads CPU about 1.4 times too high, so a slowdown of 3.5 stands for the scenario's 5.
 
+## Version 8
+
+One traced run of cd4e2a72 at 3.5, with seed 541, missed none of 153 winnable rounds. Clear votes took 1,026 ms at p50 and 1,647 at p99, and the slowest close one 1,871. The machine lost 7% of its busy time to others.
+The limit and the method are those of the sections below, which are of version 7. Cells say when half, 90% and the last had finished.
+
+| Phase | Calm | Attacked, typical of 114 | Its slowest 1% |
+| --- | --- | --- | --- |
+| The limit | 155 | 425 | 461 |
+| The motion reaches voters | 58, 78, 99 | 100, 142, 167 | 336, 364, 388 |
+| Ballots reach the opener | 128, 165, 200 | 263, 451, 589 | 534, 653, 1,021 |
+| The tally leaves | 165 | 485 | 1,142 |
+| Endorsements reach the opener | 277, 319, 359 | 758, 885, 1,042 | 1,348, 1,489, 1,544 |
+| Commitments reach the opener | 415, 450, 489 | 1,124, 1,259, 1,362 | 1,685, 1,858, 1,907 |
+| **Saved** | **442** | **1,221** | **1,841** |
+| Voters' agents know | 683, 729, 776 | 1,447, 1,570, 1,695 | 2,077, 2,168, 2,258 |
+
+| The mean round waited for | Calm | Attacked | Slowest 1% |
+| --- | --: | --: | --: |
+| The wire | 141 | 234 | 276 |
+| Queues before a loop, and its work | 154 | 347 | 388 |
+| Holds at relays and junctions | 15 | 147 | 125 |
+| Voters | 58 | 234 | 183 |
+| The opener | 50 | 181 | 568 |
+| Opening, and the first timeout | 19 | 103 | 282 |
+
+Under attack, hosts computed for 55% of the time, were on disk alone for 8 and waited for 37. The mean link was sending for 9%. The busiest 40 computed for 96%, and their loops were 93% full.
+The last ballots took 371 ms to come back, against 137. They came by floods (83%, against 37) over longer ways, from hosts no busier than the rest. Of the last to know, 58% were hubs.
+
+**The typical attacked round still takes 2.9 times the limit, and a clear one 2.4.** What stands in the way is [as before](#what-stands-in-the-way-of-twice-the-limit), with one guess ruled out: [free writes would gain rounds nothing](cheaper-hops.md).
+Beats and holds are 381 ms, and only an end to the floods would remove them. Reports of links that lose replies might do that, and were not built.
+
 ## The limit
 
 | The median round | Calm | Attacked |
