@@ -676,3 +676,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `TestMessagesHaveTheirPublishedEncoding` of calls | A call has one more byte, which marks a sounding | As strict. The bytes are those of [the reference](../spec/routing.md) |
 | The expected failures of LG8, LN9, LN11 and LW3's first try, and `TestCloseOntoAFaultNeedsAttention` | The first four must now pass, and the last goes on to an `acknowledge` | Stricter. No story or judge was eased |
 | `TestMessagesWithRoomArriveBehindAFlooderOnThinChains`, the expected failure of [KL2](bugs/KL2-messages-refused-with-room.md) | It has two more seeds, since its five had come to pass by a change of timing. On 14 fresh seeds, 310 owed messages and 14 rounds are missed, and 199 and 20 by 8671e1ed | Stricter: it keeps every old seed. No second reader has checked this row |
+| The console's tests | They wait for the console's port before the browser opens it. One was once refused there, among full cores. They had waited only for the API, which we take for the cause | As strict: no demand changed. No second reader has checked this row |

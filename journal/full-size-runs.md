@@ -306,6 +306,11 @@ It ran for 10 s, with the attack from 2 s. A first run of the old build was thro
 | --- | --- | --- | --- | --- | --- | --: |
 | `field-hardware` at 5 for 12 s, 521 | new | 70 of 165 | 1,755, missed | missed | 13% | 15% |
 | | old | 82 of 161 | 1,910, missed | missed | 19% | 32% |
+| 523, side by side | new | 79 of 161 | 1,926, missed | missed | 17% | 22% |
+| | old | 73 of 167 | 1,883, missed | missed | 16% | 38% |
+| at 3.5, under a second manifest, 522 | new | 0 of 167 | 1,068, 1,492 | 1,863 | 2.2% | 13% |
+| `slow-regions` at 3.5 for 16 s, 531; 15 machines, dilated 6 times | new | 0 of 784 | 213, 329 | 267 | none | 28% |
+| | old | 0 of 784 | 208, 291 | 254 | none | 37% |
 | `ordinary-day` at 3.5 for 20 s, 401 | new | 0 of 395 | 733, 1,066 | 1,685 | 0.09% | 18% |
 | | old | 0 of 395 | 776, 1,104 | 1,880 | 3.1% | 29% |
 | with agents a fifth slower, 402 | new | 0 of 383 | 817, 1,428 | 1,894 | 0.13% | 34% |
@@ -320,3 +325,4 @@ It ran for 10 s, with the attack from 2 s. A first run of the old build was thro
 - **These runs show no gain for close votes:** each build missed one on the ordinary days.
 - **At a slowdown of 5, rounds do not come back while the attack lasts.** The new build saved 20, 19, 13, 8 and 12, and left one slot with no outcome when the run ended. The old saved 19, 14, 3, 9 and 11.
 - Both builds proved all 30 cheats of `thirty-central`, and all 25 of `fifty-colluders`.
+- Of 20,010 fresh schedules from seed 7700001, none convicted an honest host. Two broke the order of proposals, as they do in 8671e1ed: see [OP1](bugs/OP1-order-is-forgotten-beyond-its-copies.md).
