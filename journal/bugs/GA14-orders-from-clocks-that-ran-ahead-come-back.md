@@ -12,4 +12,4 @@ Found by a model-run test on real hosts, whose clocks were all set an hour ahead
 | After a shed and a restore of that time, a true sag tripped nothing, with no alarm | As in the second row. Version 6 has the same code | `TestShedAndRestoreUnderClocksThatRanAheadOutrankNoTrueShed` |
 
 - **Fix.** A step or directive whose `after` is above its own slot shows that those slots are of such a spell, and a gateway sets their orders aside. So too all that are dated after one which it has set aside. A board keeps the slots of the last 32 directives that it has outranked. That went too far: see [GA16](GA16-slow-clock-voids-true-orders.md).
-- **Left.** See [the limits](../../spec/limits.md): state that is lost before the date comes, and a spell whose first round is no order.
+- **Left.** See [the limits](../../spec/limits.md): state that is lost before the date comes, and a spell whose first round is no order. [KN2](KN2-resume-from-fast-clocks-ends-a-later-stand-down.md) and [KN3](KN3-restore-from-fast-clocks-stops-a-true-shed.md) have since mended those, but for [KN2b](KN2b-marks-from-fast-clocks-come-back.md).

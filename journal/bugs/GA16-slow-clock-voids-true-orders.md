@@ -14,4 +14,4 @@ The first three rows take one step or directive whose `after` is above its slot.
 
 - **Cause.** A gateway voided every order up to that slot which looked ahead, for as long as it ran. True orders fill those slots, and look ahead to a slow clock.
 - **Fix.** A step's word reaches only the steps that it knew, and that did not know it. A directive's reaches only directives, and only once. One voided order condemns later ones only if it is over a minute ahead.
-- **Left.** See [the limits](../../spec/limits.md). A late tally under a slow clock still voids an order that did not know it, as in version 6. A spell of under a minute whose first round is voided keeps its later orders until their date, also as in version 6.
+- **Left.** See [the limits](../../spec/limits.md). A late tally under a slow clock still voids an order that did not know it, as in version 6. A spell of under a minute whose first round is voided keeps its later orders until their date, also as in version 6. [KN1](KN1-late-tally-voids-a-true-shed.md) and [KN3](KN3-restore-from-fast-clocks-stops-a-true-shed.md) have since mended those.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Recovering and upgrading): With a third of the voters out, a proposal that arrives just as its host switches from version 5, or on hosts that keep no `/dev/shm`, waits until they return.
+Known issue (Recovering and upgrading): With a third of the voters out, a proposal that arrives just as hosts with no `/dev/shm` switch releases waits until they return.
 
 Found on real hosts, with three of ten voters out: see [upgrading](../upgrading.md).
 

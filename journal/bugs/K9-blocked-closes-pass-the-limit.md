@@ -13,7 +13,7 @@ Found by a model's reading of the manual and the journal.
   A feeder whose gateway dies before it gives its word takes room until that is mended, or the feeder leaves the table.
   After a failed round, its opener's step with other feeders can be held for 30 s, if both together pass the limit.
   In the desk's tests, with slots of 1 s, a stuck breaker that fills the limit is made up for in 2 s, sag or none. The third attempt took 4 s, and waited while the voters disagreed on the sag.
-- **What is left.** The bound needs most voters to be of version 7, and to have their disks or the last hour's steps. A contact that is slower than its `confirm_within` can show a trip after the word.
+- **What is left.** The bound needs most voters to be of version 7, and to have their disks or the last hour's steps. A contact that is slower than its `confirm_within` can show a trip after the word. See [KN26](KN26-thief-passes-the-limit-of-voters-without-a-count.md) and [BO6](BO6-restore-overtakes-the-contacts.md).
 - **Wrong guesses, on paper.** A word that names only a slot is too weak: a thief saves a step of the replaced order first, and takes the word for that.
   And a count of saved steps alone lets an opener keep one tally back until it has the votes for a second.
 - **Tests.** `TestThiefWhoBlocksClosesStaysWithinTheLimit`, `TestThiefInASagStaysWithinTheLimit`, `TestThiefWhoseClosesAreBlockedOpensNoMoreThanItsLimit`, and the `count_test.go` of `step` and of `desk`.

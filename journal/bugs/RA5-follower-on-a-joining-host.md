@@ -11,4 +11,4 @@ State: fixed
 
 **Cost.** While its reads are slow, a host with such followers asks the voters up to twice as often.
 
-**Limit.** A round that is saved well after its deadline can still wait for the slow read.
+**Limit.** A round that is saved well after its deadline can still wait for the slow read. Late tallies are listed as [KN24](KN24-late-tallies-and-slots-in-rough-runs.md).

@@ -978,8 +978,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [EO6](EO6-host-behind-the-accused-clears-it.md) | A host behind the accused cleared it | fixed |
 | [EO5](EO5-decisions-asks-no-archiver.md) | On a voter, `decisions` left out the rounds that the archivers held | fixed |
 | [EO7](EO7-manuals-install-cannot-read-the-manifests.md) | The manual's install during a recovery could not read the manifests | fixed |
-| [EL4](EL4-retirement-leaves-passed-slots-stranded.md) | Slots that an archive had gone past stayed stranded once their authority was retired | fixed |
-| [ER5](ER5-decisions-fails-when-a-term-begins.md) | `decisions` failed in mid-row if a term began while it ran | fixed |
+| [EL4](EL4-retirement-leaves-passed-slots-stranded.md) | Slots that an archive had gone past stayed stranded once their authority was retired | partly fixed |
+| [ER5](ER5-decisions-fails-when-a-term-begins.md) | `decisions` failed in mid-row if a term began while it ran | partly fixed |
 
 ## Found in version 6, and in its fixes
 
@@ -1049,7 +1049,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [GA14](GA14-orders-from-clocks-that-ran-ahead-come-back.md) | What was saved while all clocks ran ahead stopped true orders | fixed |
 | [GA15](GA15-desk-does-not-see-its-clock-set.md) | GA4's fix did nothing on a real host | fixed |
 | [GA9](GA9-dispatchers-trip-holds-up-a-sags.md) | A dispatcher's trip that was stopped, or waited, held up a sag's | fixed |
-| [LB1](LB1-late-ballots-make-no-proof.md) | Two ballots made no proof if one came after the deadline | fixed |
+| [LB1](LB1-late-ballots-make-no-proof.md) | Two ballots made no proof if one came after the deadline | partly fixed |
 | [LM1](LM1-a-delayer-buys-a-dropper-time.md) | A relay that delayed messages bought a dropper time | fixed |
 | [OC1](OC1-dead-host-reads-well-with-a-new-key.md) | A dead host read well when it got a new key | fixed |
 | [OC2](OC2-rejoined-host-counts-dead-voters.md) | A host that had been cut off counted dead voters in the spare | fixed |
@@ -1230,7 +1230,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN1](LN1-desk-loses-a-feeder-that-leaves-the-table.md) | A desk lost count of a shed feeder that had left the table, or was rewired | fixed |
 | [LN2](LN2-rotation-sheds-a-reserve.md) | A rotation tripped a reserve that a sag had just closed | fixed |
 | [LN3](LN3-reopened-feeder-leaves-the-screen-calm.md) | A shed feeder that protection had reopened left the screen calm | fixed |
-| [LN4](LN4-clock-cuts-a-stage-short.md) | A wrong clock cut the pause between two stages short | fixed |
+| [LN4](LN4-clock-cuts-a-stage-short.md) | A wrong clock cut the pause between two stages short | partly fixed |
 | [LN5](LN5-orders-fail-after-clocks-go-back.md) | New orders were passed over or held after all clocks went back | fixed |
 | [LN6](LN6-screen-keeps-a-state-that-has-ended.md) | The screen kept three states that were false or had ended | fixed |
 | [LN9](LN9-rotation-beside-version-7-opens-one-too-many.md) | Beside a gateway of version 7, a rotation opens a feeder for one that cannot close | fixed |

@@ -48,6 +48,16 @@ func TestTwoBallotsConvictThoughTheyComeAfterTheDeadline(t *testing.T) {
 	}
 }
 
+func TestTwoBallotsConvictThoughOneComesLongAfterTheDeadline(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "LB1", "holds 0 proofs")
+	s := besiege(t, 1)
+	s.voteTwice(0, 5*time.Second, func(*tally.Ballot) {})
+	s.Run(10 * time.Second)
+	s.acts = []intruder.Act{{Do: "equivocate-ballot"}}
+	s.wantProof(blame.ProofConflictingBallots)
+}
+
 func TestLateBallotWithAFalseSignatureConvictsNobody(t *testing.T) {
 	s := besiege(t, 1)
 	s.voteTwice(0, 2500*time.Millisecond, func(b *tally.Ballot) { b.Statement.Signature[0] ^= 1 })
