@@ -137,6 +137,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | How does the gateway live with slow and faulty devices? | [devices](devices.md) | |
 | Why our own DNP3, and what is a fresh reading in it? | [dnp3](dnp3.md) | |
 | What belongs in the manual, and in which words? | [manual](manual.md) | |
+| Which promises did version 7 narrow, and what became of each? | [narrowed-promises](narrowed-promises.md) | |
 
 ## Testing
 

@@ -2,7 +2,7 @@
 
 State: limit
 
-Known issue (Voting): An id with no date can wait for a day beside a dead voter, or after lost history. Use dated ids. One that is dated just before a handover can be refused too, so date it again.
+Known issue (Voting): An id with no date can wait for a day beside a dead voter, or after lost history. Use dated ids.
 
 Found by a model-run review of version 5's manual, journal and tests.
 
@@ -11,7 +11,7 @@ B and D see the same, so they wait. A date in the id or a [voucher](../vouchers.
 
 The review also counted 4 missed rounds of 200 in one wide run, and 9 schedules of 3,000 under a stricter check. Those were not run again, and are not traced.
 
-A model-run check of the clients' record twice saw a dated id refused so, in 200 that were dated within a second of a change of voters (EZ1). By reading, a new term doubts each id that is dated before its start. No small case shows it, so it has no test.
+The refusal of an id that is dated just before a handover is [K29b](K29b-id-dated-before-a-handover-is-refused.md).
 
 **Not taken:** to have clients date every id. A second run of the same command would then get another id, and give its order twice. [KN23](KN23-freshly-dated-id-is-refused.md) was a case that could be mended.
 

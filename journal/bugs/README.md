@@ -861,6 +861,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [K27](K27-standbys-claim-costs-a-round.md) | A standby's claim costs a round | open |
 | [K28](K28-wide-runs-miss-their-times.md) | The wide runs miss their times | open |
 | [K29](K29-id-with-no-date-waits.md) | An id with no date waits | limit |
+| [K29b](K29b-id-dated-before-a-handover-is-refused.md) | An id that is dated just before a handover is refused | open |
 | [K30](K30-agents-were-silent-for-no-known-reason.md) | Agents were silent for no known reason | open |
 | [K31](K31-catching-up-is-slow-on-busy-hosts.md) | Catching up is slow on busy hosts | open |
 | [K32](K32-fast-clocks-use-up-slots.md) | Fast clocks use up slots | limit |

@@ -1,0 +1,12 @@
+# K29b: an id that is dated just before a handover is refused
+
+State: open
+
+Known issue (Voting): An id that is dated just before a handover can be refused. Date it again.
+
+Found by a model-run check of the clients' record, on real hosts (EZ1).
+
+- **How it showed.** Two of 200 ids were refused, which were dated within a second of a change of voters.
+- **Cause.** By reading, a new term doubts each id that is dated before its start.
+- **Why it is open.** It stood as a limit in [K29](K29-id-with-no-date-waits.md), whose two runs are about ids with no date. No fix was tried, and it has not been run on version 8.
+- **Test.** None. No small case shows it.
