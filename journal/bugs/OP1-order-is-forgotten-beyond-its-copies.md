@@ -1,16 +1,30 @@
 # OP1: the order of proposals is forgotten where no copy of it is left
 
-State: open
+State: partly fixed
 
-Known issue (wrong): A retry can be saved after its agent's later proposal if that agent has since left 1,024 other ids unsaved, if its host lost its disk while it could not reach the other voters, or if it has moved from a convicted host or just as it proposed.
+Known issue (wrong): A retry can be saved after its agent's later proposal if its host lost its disk, or the agent moved, while no other host that can be reached had a copy of their order, or if it has moved from a convicted host.
 
 It is what the fix of [IM10](IM10-moved-agents-passed-proposal-is-saved.md) leaves, and was seen only in the simulator.
 
 - **No copy.** The disk is lost, or the agent moved from a dead host, before a copy has arrived. That takes up to 100 ms for each link, over a second for older copies if a busy relay sheds their first offers, and as long as the host is cut off. Or all keepers are silent when the next host asks. In the first case no host knows of the proposal, so its retry looks like a new one.
 - **A convicted host.** Its copies are ignored, since an intruder may have signed them.
-- **A full table.** A host remembers 1,024 unsaved ids of an agent, and a keeper 256. To refuse new ids instead would in time stop a gateway, which leaves one behind at each failed round. Untried: to refuse all ids that are dated before the last that was forgotten.
-- **A move in the same instant.** Schedule 7718353 shows it. The old host takes two proposals 2 ms after the manifest that moves their agent is signed, and refuses both a second later. Retried at the new host in the other order, they are saved in that order. We suppose that the new host had asked the keepers already. This case has no expected failure of its own yet.
+- **A keeper's full table.** A keeper holds an agent's last 256 unsaved ids, so earlier ones go with the disk.
 
-Schedule 7705626 breaks the same check, but its decisions were saved in the order given. By our reading the judge ranks one anew whose named slot had already given way to a second try. That is not mended.
+**Expected failure.** `TestOrderOutlastsADiskThatIsLostBeforeAnyCopyHasLeft`.
 
-**Expected failures.** `TestOrderOutlastsADiskThatIsLostBeforeAnyCopyHasLeft` and `TestPassedProposalIsRefusedHoweverManyOthersAreUnsaved`.
+## Fixed
+
+| Part | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A move in the same instant, found by schedule 7718353 | Places are signed up to 50 ms after they come. Those signed after the move were under a manifest in which the agent had left, so they counted for nothing. The old host also answered before it had signed them | It signs as it did while the agent was there, and answers once all are signed | `TestOrderMovesWithAnAgentThatHasOnlyJustProposed` |
+| A restart in those 50 ms, and a move at any later time, found by reading | The place was on the disk, and never copied | A start copies those that lack it | The same |
+| A host's full table | Of 1,024 unsaved ids of an agent, the oldest was forgotten, and then looked new | It leaves a trace for a day, as a saved id does, and is refused. One date stands for all dated ids before it | `TestPassedProposalIsRefusedHoweverManyOthersAreUnsaved` |
+
+**Our wrong guess** at the first was that the new host had asked too early. That was only half of it.
+
+**Cost.** An agent that leaves over 17,000 ids with no date unsaved in one day must date its next: `TestAgentWithTooManyUnsavedIDsMustDateThem`. Its traces then take about 2 MB. To refuse dated ids too would stop a gateway, which leaves one behind at each failed round.
+A first build scanned a list of the traces, and took 2 ms for each id on a busy machine.
+
+**Not chosen** for the case of no copy: to place an unknown id by its date. It says nothing of ids with none, or of two in one slot, and after each reboot it would refuse a shed that was dated early and given late.
+
+Schedule 7705626 broke the same check, but its decisions were saved in the order given. The judge had put back a decision whose second try already had the round that saved it. See [changed tests](../changed-tests.md).

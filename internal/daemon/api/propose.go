@@ -90,7 +90,7 @@ func codedProposal(err error) error {
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, intake.ErrPassed):
 		return connect.NewError(connect.CodeAborted, err)
-	case errors.Is(err, intake.ErrFull):
+	case errors.Is(err, intake.ErrFull), errors.Is(err, intake.ErrUndated):
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return coded(err)

@@ -89,7 +89,7 @@ func (c *comparison) concludeOwnTerm() {
 		return own.keeper(s, term) || (s.refereed && s.term >= term.Slot.Term)
 	}
 	d.refereed = d.refereed || heard || (!c.tracesIn(newest) && own.speakFor(newest, keeperOrRefereed))
-	if from := max(newest.start, c.rememberedFrom(), c.archivedBelow(), 1); heard && !own.unjudged && from < c.heardFrom() {
+	if from := max(newest.start, c.RememberedFrom(), c.archivedBelow(), 1); heard && !own.unjudged && from < c.heardFrom() {
 		c.noteRefereed(from)
 	}
 }

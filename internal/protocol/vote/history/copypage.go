@@ -100,7 +100,7 @@ func (l *Log) accountFor(round *OpenRound) bool {
 		return true
 	case round.Lock != nil:
 		return false
-	case slot < l.rememberedFrom(), !l.AmongOthers(round.Slot, tally.Slot{Term: l.spec().Term}):
+	case slot < l.RememberedFrom(), !l.AmongOthers(round.Slot, tally.Slot{Term: l.spec().Term}):
 		return true
 	case l.Stranded(slot), tally.Overridden(l.env.Chain, tally.Slot{Authority: l.id, Term: round.Slot.Term, Number: endOfTime}):
 		l.doubtAllIDs(slot)

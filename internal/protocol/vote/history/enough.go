@@ -56,7 +56,7 @@ func readStanding(r *wire.Reader) standing {
 func (l *Log) standing(seal bool) standing {
 	d := &l.debt
 	s := standing{term: l.judge.TermAt(l.id, endOfTime), madeUpAt: d.madeUpAt, keptFrom: l.keptFrom(), stoppedForNone: l.stoppedForNone(), wholeIn: d.wholeIn}
-	if l.rounds != nil && l.rounds.Contested(Span{From: l.rememberedFrom(), Below: d.start}) {
+	if l.rounds != nil && l.rounds.Contested(Span{From: l.RememberedFrom(), Below: d.start}) {
 		s.wholeIn = 0 // It cannot show every id that the earlier voters may yet save, so they must be asked.
 	}
 	s.heardFrom, s.refereed = l.heardFrom(), d.refereed && d.unjudgedBelow <= l.present()

@@ -34,7 +34,7 @@ func (l *Log) closable(within Span) Spans {
 		}
 		for slot := run.From; slot < run.Below; slot++ {
 			// A pruned slot keeps only one id.
-			if !l.Stranded(slot) || l.mayBeSaved(slot) || slot >= l.rememberedFrom() && len(l.rounds.IDs(slot)) > 1 {
+			if !l.Stranded(slot) || l.mayBeSaved(slot) || slot >= l.RememberedFrom() && len(l.rounds.IDs(slot)) > 1 {
 				spans = append(spans, Span{From: slot, Below: slot + 1})
 			}
 		}

@@ -13,8 +13,8 @@ const RememberIDs = 24 * time.Hour
 
 func (l *Log) idKey(id string) []byte { return append(core.RowPrefix(l.id), id...) }
 
-// rememberedFrom returns the oldest slot whose motion id must be remembered.
-func (l *Log) rememberedFrom() uint64 {
+// RememberedFrom returns the oldest slot whose motion id must be remembered.
+func (l *Log) RememberedFrom() uint64 {
 	return l.spec().SlotAt(l.passedUntil().Add(-l.RememberFor))
 }
 
@@ -74,7 +74,7 @@ func (l *Log) Repeats(m *tally.Motion) (uint64, bool) {
 		return 0, true
 	}
 	first, taken := l.indexedRoundOf(m.ID)
-	if !taken || first.Slot == m.Slot.Number || (first.Slot < l.rememberedFrom() && l.Archived(first.Slot)) { // Others may have pruned it.
+	if !taken || first.Slot == m.Slot.Number || (first.Slot < l.RememberedFrom() && l.Archived(first.Slot)) { // Others may have pruned it.
 		return 0, false
 	}
 	open, _ := l.rounds.Open(first.Slot)
@@ -94,7 +94,7 @@ func (l *Log) AmongOthers(earlier, later tally.Slot) bool {
 // pruneID forgets the id of a round that is being deleted, or else notes that it is to be forgotten later.
 func (l *Log) pruneID(record *tally.Record) {
 	id, slot := record.Motion.ID, record.Slot.Number
-	if record.Saved() && slot >= l.rememberedFrom() {
+	if record.Saved() && slot >= l.RememberedFrom() {
 		l.env.Disk.Put(prunedIDTable, l.key(slot), []byte(id))
 		return
 	}
@@ -105,7 +105,7 @@ func (l *Log) pruneID(record *tally.Record) {
 // only as a lock, and of a stranded slot's nothing but the motion may be left. So this host must go on as if it were saved.
 func (l *Log) keepLockedID(slot uint64) {
 	round := l.rounds.Share(slot)
-	if round == nil || slot < l.rememberedFrom() || l.Decided(slot) || (!l.mayBeSaved(slot) && !l.Stranded(slot)) {
+	if round == nil || slot < l.RememberedFrom() || l.Decided(slot) || (!l.mayBeSaved(slot) && !l.Stranded(slot)) {
 		return
 	}
 	id := round.Motion.ID
@@ -113,7 +113,7 @@ func (l *Log) keepLockedID(slot uint64) {
 		return
 	}
 	l.keepPrunedID(usedID{slot: slot, id: id})
-	slots := l.onlyLocked().Within(Span{From: l.rememberedFrom(), Below: endOfTime}).Overstated(Span{From: slot, Below: slot + 1})
+	slots := l.onlyLocked().Within(Span{From: l.RememberedFrom(), Below: endOfTime}).Overstated(Span{From: slot, Below: slot + 1})
 	l.env.Disk.Put(stateTable, l.key(rowOnlyLocked), tally.Encode(slots))
 }
 
@@ -125,7 +125,7 @@ func (l *Log) onlyLocked() Spans {
 
 // forgetIDs forgets a batch of the ids of pruned rounds whose time is up, and reports whether there may be more.
 func (l *Log) forgetIDs() (more bool) {
-	slots := l.numbers(prunedIDTable, Span{From: 0, Below: l.rememberedFrom()}, batch)
+	slots := l.numbers(prunedIDTable, Span{From: 0, Below: l.RememberedFrom()}, batch)
 	for _, slot := range slots {
 		l.unindex(string(l.env.Disk.Get(prunedIDTable, l.key(slot))), slot)
 		l.env.Disk.Delete(prunedIDTable, l.key(slot))
@@ -150,7 +150,7 @@ func (l *Log) indexOld() {
 	}
 	for i := 0; i < batch && below > 0; i++ {
 		pruned, id, _ := l.env.LastRow(prunedIDTable, l.id, below)
-		if below = max(pruned, l.LastDecided(below)); below < l.rememberedFrom() {
+		if below = max(pruned, l.LastDecided(below)); below < l.RememberedFrom() {
 			below = 0
 			break
 		}

@@ -32,7 +32,7 @@ func (l *Log) leftSlot(row []byte) (slot uint64, remembered bool) {
 		return 0, false
 	}
 	slot = l.spec().SlotAt(time.Unix(0, int64(ended)))
-	return slot, slot >= l.rememberedFrom()
+	return slot, slot >= l.RememberedFrom()
 }
 
 // leftRoundOf returns what is known of the round in which a left branch saved an id.

@@ -23,7 +23,7 @@ func (l *Log) copyIDs(from uint64) {
 
 func (l *Log) copyIDsFrom(from uint64, doublings int) {
 	l.ids.stop()
-	span := Span{From: max(from, l.rememberedFrom()), Below: l.archivedBelow()}
+	span := Span{From: max(from, l.RememberedFrom()), Below: l.archivedBelow()}
 	if l.rounds == nil || span.From >= span.Below {
 		l.env.Disk.Delete(stateTable, l.key(rowIDGap))
 		l.ids = nil

@@ -41,11 +41,11 @@ func (l *Log) Recall(id string, term uint64) (r Recall) {
 // outdated reports whether an id's date is older than the ids that voters must remember.
 func (l *Log) outdated(id string) bool {
 	date := tally.DateOf(id)
-	return date != 0 && date < l.rememberedFrom()
+	return date != 0 && date < l.RememberedFrom()
 }
 
 // firstChance returns the first slot in which an id can have been saved, and would still be remembered.
-func (l *Log) firstChance(id string) uint64 { return max(tally.DateOf(id), l.rememberedFrom(), 1) }
+func (l *Log) firstChance(id string) uint64 { return max(tally.DateOf(id), l.RememberedFrom(), 1) }
 
 // Hindrance says why this host is not about to learn more of an id, or returns "". With forGood, no answer can help, and only time.
 func (l *Log) Hindrance(id string) (why string, forGood bool) {

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -167,8 +168,15 @@ func (q *queue) keep(c *copied) {
 	q.env.Disk.Put(copiesTable, core.RowKey(q.authority, c.row), c.statement.Encode())
 }
 
+func (in *Intake) isHere(agent manifest.AgentID) bool {
+	return in.env.Manifest().Agents[agent].Host == in.env.Self
+}
+
 // copySoon has an entry signed and sent, unless its id is saved first. An agent's word of what is passed goes ahead.
 func (q *queue) copySoon(e entry) {
+	if _, known := q.authors[e.agent]; !known || q.isHere(e.agent) {
+		q.authors[e.agent] = q.env.Author()
+	}
 	q.uncopied = slices.DeleteFunc(q.uncopied, func(old entry) bool { return old.agent == e.agent && old.id == e.id })
 	if e.id == "" {
 		q.uncopied = slices.Insert(q.uncopied, 0, e)
@@ -185,19 +193,25 @@ func (q *queue) copySome() {
 	if q.copying = len(q.uncopied) > 0; !q.copying {
 		return
 	}
+	// The next host of an agent that has left waits for all of its copies.
 	var batch []*copied
-	for _, e := range q.uncopied[:min(len(q.uncopied), copiesAtOnce)] {
-		batch = append(batch, &copied{entry: e})
-	}
-	q.uncopied = q.uncopied[len(batch):]
-	author := q.env.Author()
+	q.uncopied = slices.DeleteFunc(q.uncopied, func(e entry) bool {
+		now := len(batch) < copiesAtOnce || !q.isHere(e.agent)
+		if now {
+			batch = append(batch, &copied{entry: e})
+		}
+		return now
+	})
+	q.signing = batch
+	authors := maps.Clone(q.authors)
 	q.env.Work(core.Background, func() {
 		for _, c := range batch {
 			var w wire.Writer
 			c.put(&w)
-			c.statement = author.Sign(purposePlace, w)
+			c.statement = authors[c.agent].Sign(purposePlace, w)
 		}
 	}, func() {
+		q.signing = nil
 		for _, c := range batch {
 			q.keep(c)
 			q.send(c)
@@ -222,7 +236,7 @@ func (in *Intake) receive(p core.Packet) {
 	}
 	switch q := in.queues[about.authority]; {
 	case p.Payload[0] == kindAsk && env.Manifest().Agents[about.agent].Host == p.Origin:
-		env.Routes.Reply(p, core.PortPlaces, core.ClassRound, in.queueOf(about.authority).page(about))
+		in.queueOf(about.authority).answer(p, about)
 	case p.Payload[0] == kindPage && q != nil:
 		q.takePage(p.Origin, about, r)
 	case p.Payload[0] == kindKept && q != nil:

@@ -1,6 +1,6 @@
 package intake
 
-const MaxPlaces = maxPlaces
+const MaxPlaces, MaxTraces = maxPlaces, maxTraces
 
 // Reserve gives a proposal's id its place, and queues nothing.
 func (in *Intake) Reserve(p *Proposal) { in.queueOf(p.Authority).placeOf(p) }

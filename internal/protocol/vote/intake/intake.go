@@ -121,6 +121,10 @@ func (in *Intake) Add(p *Proposal) {
 	}
 	// Whatever the answer, its caller may try again.
 	q := in.queueOf(p.Authority)
+	if !q.canRemember(p) {
+		p.refuse(ErrUndated)
+		return
+	}
 	p.place = q.placeOf(p)
 	q.orderByNamedSlots(p)
 	switch {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -44,7 +45,9 @@ func (q *queue) entryOf(e *place) entry { return entry{q.authority, e.agent, e.a
 // newQueue reads the places that earlier starts have left.
 func newQueue(in *Intake, authority manifest.AuthorityID) *queue {
 	q := &queue{Intake: in, authority: authority, fronts: map[manifest.AgentID]uint64{}, recoveries: map[manifest.AgentID]*recovery{}}
+	q.traces, q.authors = map[manifest.AgentID]*traces{}, map[manifest.AgentID]signing.Author{}
 	q.loadCopies()
+	q.loadTraces()
 	in.env.HostRestarted.Watch(q.doubtKeeper)
 	in.env.ScanRows(placesTable, authority, 0, func(arrival uint64, value []byte) bool {
 		r := wire.NewReader(value)
@@ -109,7 +112,9 @@ func (q *queue) find(agent manifest.AgentID, id string) *place {
 // placeOf returns the place that a proposal's id has, or a new one behind all others.
 func (q *queue) placeOf(p *Proposal) *place {
 	e := q.find(p.Agent, p.Question.ID)
-	if e == nil {
+	if t := q.traceOf(p.Agent, p.Question.ID); e == nil && t != nil {
+		e = q.placeAt(entry{q.authority, p.Agent, t.arrival, p.Question.ID, false})
+	} else if e == nil {
 		// The date puts it behind places that other hosts have yet to tell of.
 		q.arrivals = max(q.arrivals+1, uint64(max(0, q.env.Wall().UnixNano())))
 		e = q.placeAt(entry{q.authority, p.Agent, q.arrivals, p.Question.ID, false})
@@ -125,8 +130,9 @@ func (q *queue) placeAt(given entry) *place {
 	e := q.find(agent, id)
 	switch {
 	case e == nil:
+		left := q.traceOf(agent, id) != nil
 		q.makeRoom(agent)
-		e = &place{line: line{agent: agent}, id: id}
+		e = &place{line: line{agent: agent}, id: id, passed: left}
 	case !given.replaces(q.entryOf(e)):
 		return e
 	default:
@@ -177,13 +183,17 @@ func (q *queue) orderByNamedSlots(p *Proposal) {
 	}
 }
 
-// makeRoom forgets an agent's oldest place that is not in use, if it has all that it may.
+// makeRoom keeps only a trace of an agent's oldest place that is not in use, if it has all that it may.
 func (q *queue) makeRoom(agent manifest.AgentID) {
+	if len(q.places) < maxPlaces {
+		return
+	}
 	own := slices.DeleteFunc(slices.Clone(q.places), func(e *place) bool { return e.agent != agent })
 	if len(own) >= maxPlaces {
 		idle := slices.IndexFunc(own, func(e *place) bool {
 			return !slices.ContainsFunc(q.waiting, func(other *Proposal) bool { return other.place == e })
 		})
+		q.leaveTrace(own[idle])
 		q.forget(func(e *place) bool { return e == own[idle] })
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/siem"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
@@ -32,6 +33,7 @@ type queue struct {
 	// arrivals numbers the places, which are in that order.
 	arrivals uint64
 	places   []*place
+	traces   map[manifest.AgentID]*traces
 	last     lastRound
 	// fronts holds the arrival before which all of an agent's ids are passed, for places that are told of late.
 	fronts     map[manifest.AgentID]uint64
@@ -40,10 +42,13 @@ type queue struct {
 	// copies are those that this host keeps, its own too. lastRow is the key of the last.
 	copies  []*copied
 	lastRow uint64
-	// uncopied holds what it has yet to sign, and copying says that it is about to.
+	// uncopied holds what it has yet to sign, copying says that it is about to, and signing holds what is being signed.
 	uncopied []entry
 	copying  bool
-	resends  resends
+	signing  []*copied
+	// authors holds who last signed for this host while each agent was here. Nothing signed after a move would count.
+	authors map[manifest.AgentID]signing.Author
+	resends resends
 }
 
 func (q *queue) add(p *Proposal) {

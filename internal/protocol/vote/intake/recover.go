@@ -74,9 +74,12 @@ func (q *queue) recover(agent manifest.AgentID, keepers []core.HostID) {
 	r.resumes = left && under == env.Manifest().Number
 	// A disk holds all that came before its last place.
 	var known uint64
-	for _, e := range q.places {
+	for at, e := range q.places {
 		if e.agent == agent {
 			known = e.arrival
+			if !slices.ContainsFunc(q.copies, func(c *copied) bool { return c.agent == agent && c.id == e.id }) && len(q.places)-at <= maxCopies {
+				q.copySoon(q.entryOf(e)) // The last start ended before it had signed this.
+			}
 		}
 	}
 	for _, c := range q.copies {
@@ -138,6 +141,16 @@ func (in *Intake) noteWhole(id manifest.AuthorityID, agent manifest.AgentID) {
 	default:
 		env.Bequeath(wholeTable, core.RowKey(id, uint64(agent)), env.Manifest().Number)
 	}
+}
+
+// answer sends a page once all that this host has taken from the agent is signed.
+func (q *queue) answer(p core.Packet, asked entry) {
+	if slices.ContainsFunc(q.uncopied, func(e entry) bool { return e.agent == asked.agent }) ||
+		slices.ContainsFunc(q.signing, func(c *copied) bool { return c.agent == asked.agent }) {
+		q.env.After(copyGap, func() { q.answer(p, asked) })
+		return
+	}
+	q.env.Routes.Reply(p, core.PortPlaces, core.ClassRound, q.page(asked))
 }
 
 // page answers a question with the agent's word of what is passed, and its next places.

@@ -70,15 +70,43 @@ func TestPassedProposalIsRefusedAtItsAgentsNextHost(t *testing.T) {
 	for _, next := range []manifest.HostID{1, 3} { // Only the first has been a keeper.
 		o := newOrdering(t)
 		o.passRestore()
-		last := o.Chain.Latest()
-		draft := last.Next(sim.Epoch.Add(o.Now()), "")
-		draft.Agents[0].Host, draft.Authorities[0].Openers = next, []manifest.HostID{1, 2, 3}
-		draft.Authorities[0].Voters = draft.Authorities[0].Voters[1:]
-		draft.SetTerms(last)
-		o.Hosts[1].Install(tooltest.Must(o.Sign(o.Chain, draft, o.Hosts[1])))
-		o.Run(10 * time.Second)
-		o.Hosts[0], o.Hosts[next] = o.Hosts[next], o.Hosts[0]
+		o.moveAgent(next)
 		o.wantPassed(o.ask("restore", false))
+	}
+}
+
+// moveAgent moves the first agent by a manifest, and has the helpers call its next host.
+func (o *ordering) moveAgent(next manifest.HostID) {
+	last := o.Chain.Latest()
+	draft := last.Next(sim.Epoch.Add(o.Now()), "")
+	draft.Agents[0].Host, draft.Authorities[0].Openers = next, []manifest.HostID{1, 2, 3}
+	draft.Authorities[0].Voters = draft.Authorities[0].Voters[1:]
+	draft.SetTerms(last)
+	o.Hosts[1].Install(tooltest.Must(o.Sign(o.Chain, draft, o.Hosts[1])))
+	o.Run(10 * time.Second)
+	o.Hosts[0], o.Hosts[next] = o.Hosts[next], o.Hosts[0]
+}
+
+func TestOrderMovesWithAnAgentThatHasOnlyJustProposed(t *testing.T) {
+	tooltest.Slow(t)
+	for _, restart := range []bool{false, true} {
+		o := newOrdering(t)
+		o.Hosts[0].Do(func(n *node.Node) {
+			for i := range 20 {
+				n.Proposals.Reserve(queued(0, fmt.Sprint(i)))
+			}
+			n.Proposals.Add(o.inSlot(0, queued(1, "another's"))) // It has the places synced.
+		})
+		if restart {
+			o.Run(30 * time.Millisecond)
+			o.restartOn(o.Hosts[0].Disk)
+			o.Run(5 * time.Second)
+		}
+		o.moveAgent(3)
+		if err := o.ask("19", false); err != nil {
+			t.Error(err)
+		}
+		o.wantPassed(o.ask("0", false), o.ask("18", false))
 	}
 }
 

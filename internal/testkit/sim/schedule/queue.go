@@ -47,6 +47,8 @@ type decision struct {
 	ahead  int
 	// given is its rank among the first tries, from 1.
 	given int
+	// rankIn holds the rank that it had in a round which opened before it was put back. That counts if the round is saved.
+	rankIn map[uint64]int
 	// named is the slot for which its first try still waits, or 0.
 	named uint64
 	// waitsOn is the incarnation of whose answers it awaits so many, and slot that of its last round, or 0.
@@ -81,6 +83,11 @@ func (w *world) playQueue() {
 		w.broke("L1", "the decision %q is neither saved nor refused", q.decisions[slices.IndexFunc(q.decisions, q.undecided)].id)
 	}
 	last := map[manifest.AgentID]uint64{}
+	for _, d := range q.decisions {
+		if slot, saved := q.savedIn[d.id]; saved {
+			d.given = cmp.Or(d.rankIn[slot], d.given)
+		}
+	}
 	slices.SortFunc(q.decisions, func(a, b *decision) int { return a.given - b.given })
 	for _, d := range q.decisions {
 		slot, saved := q.savedIn[d.id]
@@ -118,7 +125,7 @@ func (q *queued) begin() {
 				id = tally.Dated(id, q.Chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(q.Now())))
 			}
 			q.decisions = append(q.decisions, &decision{
-				host: q.Hosts[body.Agents[agent].Host], agent: agent, id: id,
+				host: q.Hosts[body.Agents[agent].Host], agent: agent, id: id, rankIn: map[uint64]int{},
 				from: q.Now() + pick(q.random, 0, 0, upTo(q.random, 8*time.Second)), urgent: q.random.IntN(6) == 0, ahead: q.random.IntN(20),
 			})
 		}
@@ -163,6 +170,9 @@ func (q *queued) rankByNamedSlots(d *decision, n *node.Node) {
 	})
 	slices.SortFunc(later, func(a, b *decision) int { return cmp.Or(cmp.Compare(a.named, b.named), a.given-b.given) })
 	for _, other := range later {
+		if other.rankIn[other.slot] == 0 {
+			other.rankIn[other.slot] = other.given
+		}
 		q.given++
 		other.given = q.given
 	}
