@@ -101,7 +101,7 @@ func (a *Agent) decide(ctx context.Context, p *Proposal) (*Result, error) {
 	}
 }
 
-// checkNotOvertaken returns nil once the slots after a motion's round are known to have no other of this agent's.
+// checkNotOvertaken returns nil once the slots after a motion's round are known to have no other of this agent's, or to have saved this one first.
 func (a *Agent) checkNotOvertaken(ctx context.Context, p *Proposal, round uint64) error {
 	who, err := a.Describe(ctx)
 	for next, present := round+1, who.GetPresentSlots()[p.GetAuthority()]; err == nil && next <= present; {
@@ -110,18 +110,21 @@ func (a *Agent) checkNotOvertaken(ctx context.Context, p *Proposal, round uint64
 		results, err = a.Slots(ctx, p.GetAuthority(), from, uint32(min(present-from+1, slotsAtOnce)))
 		for _, r := range results {
 			m := r.GetMotion()
-			if m != nil && m.GetProposer() == who.GetAgent() && m.GetId() != p.GetId() {
+			switch same, state := m.GetId() == p.GetId(), r.GetState(); {
+			case same && state == Saved: // Another program has proposed it too.
+				return nil
+			case r.GetSlot() != next:
+			case m == nil && (state == CatchingUp || state == Overdue), same && state != Failed && !r.GetGivenUp():
+			case m != nil && m.GetProposer() == who.GetAgent() && !same:
 				return fmt.Errorf("%w: this agent's %q has had a round since, in slot %d", ErrOvertaken, m.GetId(), r.GetSlot())
-			}
-			unknown := m == nil && (r.GetState() == CatchingUp || r.GetState() == Overdue)
-			if r.GetSlot() == next && !unknown {
+			default:
 				next++
 			}
 		}
 		if err == nil && next == from {
 			select {
 			case <-ctx.Done():
-				err = fmt.Errorf("slot %d may have a later motion of this agent: %w", next, ctx.Err())
+				err = fmt.Errorf("slot %d may have this motion, or a later one of this agent: %w", next, ctx.Err())
 			case <-time.After(rereadAfter):
 			}
 		}

@@ -222,6 +222,15 @@ func TestDecideLetsNoRetryFollowALaterMotionThatItsHostHasForgotten(t *testing.T
 	}
 }
 
+func TestDecideDoesNotCallAnIDOvertakenThatAnotherTryHasSaved(t *testing.T) {
+	saved := in(6, client.Saved, "m")
+	crash := answer{results: []*client.Result{in(5, client.Failed, "m"), saved, in(7, client.Saved, "later")}, present: 8}
+	_, agent := startScripted(t, crash, answer{slot: 6, results: []*client.Result{saved}, repeated: true})
+	if result, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"}); result.GetSlot() != 6 {
+		t.Errorf("Decide returned %v, %v", result, err)
+	}
+}
+
 func TestDecideSaysSoWhenItsTallyIsNotInForce(t *testing.T) {
 	expired, early, skewed := in(5, client.Saved, "m"), in(5, client.Saved, "m"), in(5, client.Saved, "m")
 	expired.Expires = timestamppb.New(time.Now().Add(-time.Second))

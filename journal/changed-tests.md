@@ -685,3 +685,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `TestMessagesWithRoomArriveBehindAFlooderOnThinChains`, the expected failure of [KL2](bugs/KL2-messages-refused-with-room.md) | It has two more seeds, since its five had come to pass by a change of timing. On 14 fresh seeds, 310 owed messages and 14 rounds are missed, and 199 and 20 by 8671e1ed | Stricter: it keeps every old seed. No second reader has checked this row |
 | The console's tests | They wait for the console's port before the browser opens it. One was once refused there, among full cores. They had waited only for the API, which we take for the cause | As strict: no demand changed. No second reader has checked this row |
 | The schedules' judge of one agent's order | A decision that is saved by a round which had opened before its agent named an earlier slot for another keeps the rank that it had then | As strict, and the old one was wrong on 7705626: no host can put behind what has opened already. A decision that is saved by any later round is ranked as before. No second reader has checked this row |
+| `TestLivingProgramLosesAtMostOneTryToANewerOne` | A batch with no session, on a new connection that a newer one has passed, must be sent back, and is then taken on that connection | The old demand was [WR2](bugs/WR2-same-text-passes-for-a-repeat.md): the host cannot tell that batch from a dead program's. So it is stricter on order, and weaker on tries in two of its eight variants. No second reader has checked this row |

@@ -1283,3 +1283,6 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IL2](IL2-close-votes-are-just-late.md) | Close votes were late by a few hundredths of a second | partly fixed |
 | [SN1](SN1-relay-passes-only-soundings.md) | A relay that passes only soundings costs a swamped opener rounds | open |
 | [SN2](SN2-standby-keeps-a-refused-proposers-claim.md) | A standby kept a refused proposer's claim, and the slot stayed empty | fixed |
+| [WC2](WC2-passed-proposal-is-saved-after-its-keepers-change.md) | A passed proposal was saved after its keepers had changed | fixed |
+| [WR1](WR1-decide-calls-a-saved-id-overtaken.md) | `Decide` called a saved id overtaken | fixed |
+| [WR2](WR2-same-text-passes-for-a-repeat.md) | A dead program's message followed its successor's, since the same text had once been sent back | fixed |

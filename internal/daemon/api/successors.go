@@ -22,7 +22,7 @@ const (
 	heldTogether = 10 * time.Second
 )
 
-var errSucceeded = connect.NewError(connect.CodeResourceExhausted, errors.New("nothing was taken, since the agent has sent to that receiver on a newer connection: send it again"))
+var errSucceeded = connect.NewError(connect.CodeResourceExhausted, errors.New("nothing was taken, since the agent has sent to that receiver on a newer connection: send it again, on this connection or in a session"))
 
 // successors holds the newest program of each sender and receiver. It belongs to the loop.
 type successors map[[2]mailbox.AgentID]*successor
@@ -70,13 +70,14 @@ func (all successors) admit(conn *connection, b *mailbox.Batch, now time.Duratio
 }
 
 // isRepeat lets a batch pass that has been sent back once, or a slow line might never get one past a newer program's.
+// On another connection only a session shows that. Without one, it may be a new command with the same text.
 func (s *successor) isRepeat(conn *connection, b *mailbox.Batch) bool {
 	if len(s.sentBack) == 0 {
 		return false
 	}
 	name := nameOf(b)
 	at := slices.IndexFunc(s.sentBack, func(old sentBack) bool {
-		return old.batch == name && (old.conn == conn || conn.connected.After(old.at))
+		return old.batch == name && (old.conn == conn || b.Session != 0 && conn.connected.After(old.at))
 	})
 	if at < 0 {
 		return false

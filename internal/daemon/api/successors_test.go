@@ -29,7 +29,13 @@ func TestLivingProgramLosesAtMostOneTryToANewerOne(t *testing.T) {
 		if reconnects {
 			old = connect()
 		}
-		if !send(connect(), 0, 101) || !send(old, session, 1) {
+		if !send(connect(), 0, 101) {
+			t.Errorf("variant %d: the newest program is sent back", variant)
+		}
+		if reconnects && session == 0 && send(old, session, 1) {
+			t.Errorf("variant %d: a dead program's batch has followed its successor's, since another had the same text", variant)
+		}
+		if !send(old, session, 1) {
 			t.Errorf("variant %d: the repeat is sent back too, since a heartbeat has passed it", variant)
 		}
 	}

@@ -144,7 +144,7 @@ func (q *queue) dropCopies(which func(*copied) bool) {
 	})
 }
 
-// keep holds an id's place, and an agent's last word of what is passed.
+// keep holds an id's place, and an agent's last word of what is passed. A later host's copy takes the place of its like.
 func (q *queue) keep(c *copied) {
 	if r, taken := q.rounds.History.Log(q.authority).RoundOf(c.id); c.id != "" && taken && r.State == round.Saved {
 		return
@@ -154,7 +154,7 @@ func (q *queue) keep(c *copied) {
 	for _, old := range q.copies {
 		switch {
 		case old.agent != c.agent:
-		case old.id == c.id && !c.replaces(old.entry):
+		case old.id == c.id && !c.replaces(old.entry) && (c.entry != old.entry || c.statement.Host == old.statement.Host || c.statement.Manifest < old.statement.Manifest):
 			return
 		case old.id != "":
 			oldest, held = cmp.Or(oldest, old), held+1
@@ -166,6 +166,15 @@ func (q *queue) keep(c *copied) {
 	q.lastRow++
 	c.row, q.copies = q.lastRow, append(q.copies, c)
 	q.env.Disk.Put(copiesTable, core.RowKey(q.authority, c.row), c.statement.Encode())
+}
+
+// vouchFor has this host sign an entry that it holds, unless it has. Only the signer of a copy offers it to keepers that lack it.
+func (q *queue) vouchFor(e entry) {
+	covers := func(own entry) bool { return own.agent == e.agent && own.id == e.id && !e.replaces(own) }
+	if !slices.ContainsFunc(q.uncopied, covers) &&
+		!slices.ContainsFunc(q.copies, func(c *copied) bool { return c.statement.Host == q.env.Self && covers(c.entry) }) {
+		q.copySoon(e)
+	}
 }
 
 func (in *Intake) isHere(agent manifest.AgentID) bool {

@@ -16,6 +16,9 @@ import (
 // pageCopies is how many places a keeper sends in one answer.
 const pageCopies = 6
 
+// lookBack is in how many earlier manifests a host looks for keepers. Each takes milliseconds to rebuild.
+const lookBack = 4
+
 // clockSlack is how far ahead of this host's clock a revoked host's may have been.
 const clockSlack = time.Minute
 
@@ -52,10 +55,8 @@ func (in *Intake) followManifest() {
 			isHere := func(m *manifest.Manifest) bool { return m.Agents[agent].Host == env.Self }
 			switch {
 			case a.Retired || !isHere(m):
-			case last == nil && !founder:
-				in.queueOf(id).recover(agent, keepersIn(m, id))
-			case last != nil && int(agent) < len(last.Agents) && !isHere(last):
-				in.queueOf(id).recover(agent, append(slices.Concat(keepersIn(m, id), keepersIn(last, id)), last.Agents[agent].Host))
+			case last == nil && !founder, last != nil && int(agent) < len(last.Agents) && !isHere(last):
+				in.queueOf(id).recover(agent)
 			default:
 				in.noteWhole(id, agent)
 			}
@@ -66,26 +67,36 @@ func (in *Intake) followManifest() {
 	}
 }
 
-func (q *queue) recover(agent manifest.AgentID, keepers []core.HostID) {
+func (q *queue) recover(agent manifest.AgentID) {
 	env := q.env
 	r := &recovery{slot: env.Manifest().Authorities[q.authority].SlotAt(env.Wall()), after: map[core.HostID]uint64{}}
 	q.recoveries[agent] = r
 	under, left := env.Bequest(wholeTable, core.RowKey(q.authority, uint64(agent)))
 	r.resumes = left && under == env.Manifest().Number
 	// A disk holds all that came before its last place.
-	var known uint64
+	var known, front uint64
 	for at, e := range q.places {
 		if e.agent == agent {
 			known = e.arrival
-			if !slices.ContainsFunc(q.copies, func(c *copied) bool { return c.agent == agent && c.id == e.id }) && len(q.places)-at <= maxCopies {
-				q.copySoon(q.entryOf(e)) // The last start ended before it had signed this.
+			if len(q.places)-at <= maxCopies {
+				q.vouchFor(q.entryOf(e))
+			}
+			if e.passed {
+				front = e.arrival + 1
 			}
 		}
+	}
+	if front != 0 {
+		q.vouchFor(entry{q.authority, agent, front, "", false})
 	}
 	for _, c := range q.copies {
 		if c.agent == agent && (c.id == "" || c.arrival > known) {
 			q.adopt(c)
 		}
+	}
+	keepers := keepersIn(env.Manifest(), q.authority)
+	if !r.resumes {
+		keepers = append(keepers, q.formerKeepers(agent)...)
 	}
 	for _, keeper := range keepers {
 		if keeper != env.Self && env.Manifest().Active(keeper) {
@@ -104,6 +115,21 @@ func (q *queue) recover(agent manifest.AgentID, keepers []core.HostID) {
 	} else { // Until then this host may be the one that is cut off.
 		env.CatchUp.Done.Watch(askAll)
 	}
+}
+
+// formerKeepers returns an agent's last other host, and all that have been keepers since it was there. This host may have been away when they changed.
+func (q *queue) formerKeepers(agent manifest.AgentID) (hosts []core.HostID) {
+	newest := q.env.Manifest().Number
+	for number := newest - 1; number > 0 && newest-number <= lookBack; number-- {
+		m, err := q.env.Chain.At(number)
+		if err != nil || int(agent) >= len(m.Agents) {
+			break
+		}
+		if hosts = append(hosts, keepersIn(m, q.authority)...); m.Agents[agent].Host != q.env.Self {
+			return append(hosts, m.Agents[agent].Host)
+		}
+	}
+	return hosts
 }
 
 func (q *queue) ask(agent manifest.AgentID, r *recovery, keeper core.HostID, tries int) {
@@ -216,5 +242,6 @@ func (q *queue) adopt(c *copied) {
 	} else {
 		q.placeAt(c.entry)
 	}
+	q.vouchFor(c.entry)
 	q.sync()
 }

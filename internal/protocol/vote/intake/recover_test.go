@@ -2,6 +2,7 @@ package intake_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,42 @@ func TestPassedProposalIsRefusedAtItsAgentsNextHost(t *testing.T) {
 		o.moveAgent(next)
 		o.wantPassed(o.ask("restore", false))
 	}
+}
+
+func TestOrderOutlastsTheLossOfEveryDiskInTurn(t *testing.T) {
+	tooltest.Slow(t)
+	o := newOrdering(t)
+	o.passRestore()
+	for _, h := range append(slices.Clone(o.Hosts), o.Hosts[0]) {
+		h.Crash()
+		h.Disk = sim.NewDisk()
+		h.Start()
+		o.Run(30 * time.Second)
+	}
+	o.wantPassed(o.ask("restore", false))
+}
+
+func TestOrderReachesAHostThatWasDownWhileItsAgentAndTheKeepersChanged(t *testing.T) {
+	tooltest.Slow(t)
+	body := sim.Layout("a-b b-c c-d d-e e-f f-g g-a a-d b-e c-f d-g")
+	o := &ordering{Mesh: sim.New(sim.Options{Body: body, Seed: 1}), t: t}
+	o.Run(6 * time.Second)
+	o.give(o.inSlot(0, queued(0, "restore")), queued(0, "shed"))
+	o.Run(10 * time.Second)
+	home, last := o.Hosts[6], o.Chain.Latest()
+	home.Crash()
+	draft := last.Next(sim.Epoch.Add(o.Now()), "")
+	draft.Agents[0].Host, draft.Authorities[0].Openers = 6, []manifest.HostID{6, 5, 4}
+	draft.Authorities[0].Voters, draft.Authorities[0].Proposers = draft.Authorities[0].Voters[3:], []manifest.AgentID{0}
+	draft.SetTerms(last)
+	longer := tooltest.Must(o.Sign(o.Chain, draft, o.Hosts[1]))
+	o.Hosts[1].Install(longer)
+	o.Run(10 * time.Second)
+	home.Chain = longer
+	home.Start()
+	o.Run(20 * time.Second)
+	o.Hosts[0] = home
+	o.wantPassed(o.ask("restore", false))
 }
 
 // moveAgent moves the first agent by a manifest, and has the helpers call its next host.
