@@ -30,6 +30,8 @@ type answer struct {
 	// present is the host's slot from then on. Slots before it that have no result read as empty, unless unknown is set.
 	present           uint64
 	unknown, repeated bool
+	// then, unless 0, is the present slot after the next Describe.
+	then uint64
 }
 
 // scriptedHost answers the n-th proposal by the n-th line of its script, and crashes on any vote.
@@ -50,7 +52,9 @@ type scriptedHost struct {
 func (h *scriptedHost) Describe(context.Context, *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[client.Identity], error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return connect.NewResponse(&client.Identity{PresentSlots: map[string]uint64{"main": max(h.last.present, 4)}}), nil
+	present := max(h.last.present, 4)
+	h.last.present = max(h.last.present, h.last.then)
+	return connect.NewResponse(&client.Identity{PresentSlots: map[string]uint64{"main": present}}), nil
 }
 
 func (h *scriptedHost) GetResult(_ context.Context, r *connect.Request[qmeshv1.GetResultRequest]) (*connect.Response[client.Result], error) {
@@ -224,7 +228,7 @@ func TestDecideLetsNoRetryFollowALaterMotionThatItsHostHasForgotten(t *testing.T
 
 func TestDecideDoesNotCallAnIDOvertakenThatAnotherTryHasSaved(t *testing.T) {
 	saved := in(6, client.Saved, "m")
-	crash := answer{results: []*client.Result{in(5, client.Failed, "m"), saved, in(7, client.Saved, "later")}, present: 8}
+	crash := answer{results: []*client.Result{in(5, client.Failed, "m"), saved, in(7, client.Saved, "later")}, present: 5, then: 8}
 	_, agent := startScripted(t, crash, answer{slot: 6, results: []*client.Result{saved}, repeated: true})
 	if result, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"}); result.GetSlot() != 6 {
 		t.Errorf("Decide returned %v, %v", result, err)

@@ -98,6 +98,7 @@ func TestOrderReachesAHostThatWasDownWhileItsAgentAndTheKeepersChanged(t *testin
 	o.Run(10 * time.Second)
 	home, last := o.Hosts[6], o.Chain.Latest()
 	home.Crash()
+	o.Hosts[0].Crash() // Or it would give the new keepers their copies.
 	draft := last.Next(sim.Epoch.Add(o.Now()), "")
 	draft.Agents[0].Host, draft.Authorities[0].Openers = 6, []manifest.HostID{6, 5, 4}
 	draft.Authorities[0].Voters, draft.Authorities[0].Proposers = draft.Authorities[0].Voters[3:], []manifest.AgentID{0}
