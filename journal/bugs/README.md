@@ -1068,7 +1068,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [GA18](GA18-sound-feeders-fail-after-another-resume.md) | After another authority's resume, sound feeders read `failed to open` | fixed |
 | [HC1](HC1-hidden-claims-spoil-a-retry.md) | Hidden claims can spoil each retry of one proposer | open |
 | [GA19](GA19-order-sheds-one-feeder-too-many.md) | An order shed one feeder more than it needed | fixed |
-| [MU2](MU2-repeat-waits-behind-many-gaps.md) | A repeated message waits behind the gaps of many sessions | open |
+| [MU2](MU2-repeat-waits-behind-many-gaps.md) | A repeated message waits behind the gaps of many sessions | fixed |
 | [MU3](MU3-joined-gap-begins-with-a-doubted-one.md) | Consumed messages were called undeliverable after a restart of their receiver's host | fixed |
 | [FZ9](FZ9-two-finds-of-fresh-schedules.md) | A wrong receipt, and a failure that a follower never got | fixed |
 

@@ -10,7 +10,7 @@ import (
 // no longer becomes a gap only as that is handed over, so a repeat counts until then.
 
 // resendGrace is how long an agent gets to send again what its host has lost.
-// Just after that has run out, a run that turns out to be too late gets only furtherGrace, so that the waits do not add up.
+// Just after that has run out, the runs that turn out to be too late share one furtherGrace, so that the waits do not add up.
 const resendGrace, furtherGrace = 10 * time.Second, time.Second
 
 // maxMissing bounds the runs of a pair that are missing from the moment that they come, and so pay for no room.
@@ -40,8 +40,11 @@ func (m *Mailbox) putOff(r *inRun) {
 		r.askedIn, r.waitUntil, r.stream.unordered = p.epoch+1, 0, true // An earlier wait for it may be over.
 		r.stream.askForMissing(p)
 	}
-	if now := m.env.Now(); now < r.stream.lane.waitedUntil+resendGrace && r.stream.lane.waitedUntil > 0 {
-		m.waitAtMost(r, now+furtherGrace)
+	if l, now := r.stream.lane, m.env.Now(); now < l.waitedUntil+resendGrace && l.waitedUntil > 0 {
+		if r.waitUntil == 0 && r.takenAt >= l.furtherFrom { // One that came before has had its share of the last.
+			l.furtherFrom = now
+		}
+		m.waitAtMost(r, l.furtherFrom+furtherGrace)
 	} else if r.heardOn.peer != nil {
 		m.waitAtMost(r, now+resendGrace)
 	}

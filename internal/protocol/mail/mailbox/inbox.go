@@ -71,6 +71,8 @@ type inLane struct {
 	// missing counts the runs that are, and waitedUntil is when the wait for the last to become a gap ran out.
 	missing     int
 	waitedUntil time.Duration
+	// furtherFrom is when the last furtherGrace began.
+	furtherFrom time.Duration
 	// restored holds the lane back after a start or its agent's return, until unsure of its streams have had their sender's word, or until trustAt.
 	restored bool
 	unsure   int

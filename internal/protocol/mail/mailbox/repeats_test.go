@@ -288,3 +288,32 @@ func TestMessageThatWasOnceMissingIsStillAskedForWhenItsTurnComes(t *testing.T) 
 	k.pollFor(mesh, 30*time.Second)
 	k.wantTexts(t, "hello", "open", "close")
 }
+
+// Each repeat is found too late only as its turn comes: it was sent after "last", which must not pass the one that is not repeated.
+func TestWaitsForTheRepeatsOfManySessionsDoNotAddUp(t *testing.T) {
+	const sessions = 12
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mesh.Partition(a.ID)
+	for n := range uint64(sessions + 1) {
+		mustPost(t, a, toHere(n+1), 1, "old")
+	}
+	mesh.Run(time.Second)
+	backup := a.Disk.Copy()
+	restart(a, sim.NewDisk())
+	mesh.Heal()
+	mustPost(t, a, toHere(100), 1, "first")
+	k.pollFor(mesh, 4*time.Second)
+	restart(a, backup)
+	mesh.Run(3 * time.Second)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(101), 1, "last")
+	for n := range uint64(sessions) {
+		mustPost(t, a, toHere(n+1), 1, "old")
+	}
+	mesh.Run(3 * time.Second)
+	k.pollFor(mesh, mailbox.ResendGrace+3*time.Second)
+	if !slices.Contains(k.texts, "last") {
+		t.Errorf("the agent got only %q", k.story)
+	}
+}
