@@ -12,4 +12,4 @@ The 28th message was acknowledged, and had not arrived when the check ended 20 s
 **Fix.** Those that were waiting already share one second (`putOff` in `mailbox/blank.go`). The first question asks for all of the pair's runs, so the others have been heard by then.
 `TestWaitsForTheRepeatsOfManySessionsDoNotAddUp` failed before. With the fix put into the build of that time, the seed passes: its 30 gaps come within a second, and the later messages follow. It costs nothing.
 
-The gaps themselves stay. In that seed the sender's host lost nine disks, and its agent sent new messages before its repeats: see [PS3](PS3-message-sent-again-gets-a-gap.md).
+The gaps themselves stay. In that seed the sender's host lost 13 disks, and its agent sent new messages before its repeats: see [PS3](PS3-message-sent-again-gets-a-gap.md).

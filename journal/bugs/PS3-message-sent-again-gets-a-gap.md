@@ -2,13 +2,22 @@
 
 State: partly fixed
 
-Known issue (Sending messages): A message that was queued on a new or restored disk becomes a gap if its host restarts before it has heard a neighbour that knew its last start. Both ends are told.
+Known issue (Sending messages): A message that was queued on an image, put back over a reboot, becomes a gap if its host restarts before it has heard a neighbour that knew its last start. Both ends are told.
 
-**The fix, for a new disk.** Such a host already refused its agents until a neighbour had answered ([BC4](BC4-booted-host-refuses-the-operator.md)), but the list of its lives could come later, or be lost.
+**The fix, for a new disk or one that is known to be put back.** Such a host calls no message `queued` until every neighbour has named its lives, since any may be the only one that knows the last. A plain `Send` is answered as soon as the message is `acknowledged`.
+The first sync of a life's messages is now a vouched one. So within one run of the machine, no copy that lacks a life passes for the latest.
+`TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks` failed in both forms before.
+
+**Its cost** is small, since such a host already serves no agent until every neighbour has answered. If the operator ends that wait beside a dead neighbour, a plain send to a host that is away fails until the neighbour returns or is revoked. The message is kept all the same.
+
+**What is left** takes three faults: an image that is put back over a reboot, so that the host cannot notice it; the absence of all neighbours that knew its last life; and another restart before one of those is back.
+The two runs at the end of this page show that the gap cannot then be avoided. Nor can the receipt be withheld, since that start looks like every reboot. A reboot beside one dead neighbour would refuse all messages for that neighbour, which are promised to wait for it.
+
+**The first fix, for a new disk.** Such a host already refused its agents until a neighbour had answered ([BC4](BC4-booted-host-refuses-the-operator.md)), but the list of its lives could come later, or be lost.
 It now asks for that list each second, and calls no message for another host `queued` until it has stored one. A plain `Send` fails with `unavailable` after 3 s, so its agent repeats it.
 `GetReceipts` is the exception. Our first form made it wait too, which held back the session's final receipts, and failed `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow`.
 `TestNewDiskCallsNoMessageQueuedUntilANeighbourHasNamedItsEarlierLives` failed before. A backup that the host does not notice is left, for the two runs below.
-So is a first neighbour that was down throughout the last life, as a model-run test on real hosts showed. A wait for all neighbours would end that form. It was not built, since one dead neighbour would then fail every plain send for a host that is away.
+So is a first neighbour that was down throughout the last life, as a model-run test on real hosts showed. The fix above ends that form.
 
 **In version 5.** A repeat counts as new until its gap is handed over, so the story below ends in a delivery ([mail-lives.md](../mail-lives.md)). `TestMessageFromALifeThatMetNobodyComesIfItIsSentAgain` shows that.
 A repeat goes ahead of a later message that waits, if that one's life is known to follow its first: `TestRepeatBehindALaterMessageThatStillWaitsComes`.

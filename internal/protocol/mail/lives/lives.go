@@ -45,6 +45,7 @@ type Lives struct {
 	strays          int
 	used            bool
 	heard           map[core.HostID]bool
+	answered        wire.Bits // The neighbours whose lists are on the disk.
 	writes, answers pace.Allowances[core.HostID]
 }
 
@@ -62,19 +63,33 @@ func New(env *core.Env) *Lives {
 	return l
 }
 
-// Adrift reports whether the store began empty, and no neighbour has named the earlier lives since.
+// Adrift reports whether the store began empty or has been put back, and some neighbour has yet to name the earlier lives. Any may be the only one that knows the last.
 // After a restart, a message of this life would pass for one from a backup.
 func (l *Lives) Adrift() bool { return l.blank.Pending() }
 
 // ask makes up for greetings that are lost.
 func (l *Lives) ask() {
-	if !l.Adrift() {
+	if l.moor(); !l.Adrift() {
 		return
 	}
-	for _, neighbour := range l.env.Manifest().Neighbours(l.env.Self) {
+	for _, neighbour := range l.awaited() {
 		l.send(neighbour, false, nil)
 	}
 	l.env.After(askEvery, l.ask)
+}
+
+// awaited leaves out culprits, whose packets are dropped.
+func (l *Lives) awaited() []core.HostID {
+	return slices.DeleteFunc(slices.Clone(l.env.Manifest().Neighbours(l.env.Self)), func(host core.HostID) bool {
+		return l.answered.Has(int(host)) || l.env.Standing.Quarantined(host)
+	})
+}
+
+func (l *Lives) moor() {
+	if l.Adrift() && len(l.answered) > 0 && len(l.awaited()) == 0 {
+		l.blank.Filled()
+		l.Moored.Fire()
+	}
 }
 
 // All returns the tags, which the caller must not change. The last is the present one.
@@ -129,6 +144,9 @@ func (l *Lives) Adopt(other, keep []uint32) bool {
 }
 
 func (l *Lives) restore() {
+	if l.env.PutBack() {
+		l.blank.Doubt()
+	}
 	for _, key := range []byte(ownKeys) {
 		r := wire.NewReader(l.env.Disk.Get(table, []byte{key}))
 		earlier, number := rows.ReadTags(r), r.Uint()
@@ -212,9 +230,9 @@ func (l *Lives) hear(neighbour core.HostID, tags []uint32) {
 		return
 	}
 	l.env.Disk.Sync(func(err error) {
-		if err == nil && l.Adrift() {
-			l.blank.Filled()
-			l.Moored.Fire()
+		if err == nil {
+			l.answered.Add(int(neighbour))
+			l.moor()
 		}
 	})
 }

@@ -150,14 +150,16 @@ func queueInALifeThatMeetsNobody(t *testing.T, alone bool) {
 func queueBesideANeighbourThatMissedALife(t *testing.T, missed bool) {
 	mesh := newTriangle()
 	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	image := a.Disk.Copy()
 	if missed {
 		b.Crash()
 	}
 	mustPost(t, a, toHere(1), 1, "hello")
 	k.pollFor(mesh, 4*time.Second)
 	k.host.Crash()
-	restart(a, sim.NewDisk())
+	restart(a, image)
 	restart(b, nil)
+	mesh.Run(3 * time.Second)
 	postUntil(t, mesh, a, toHere(2), "open", long, mailbox.Queued)
 	restart(a, nil)
 	k.host.Start()

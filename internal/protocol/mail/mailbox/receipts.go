@@ -9,7 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 )
 
-var errAdrift = errors.New("this host is on a new disk and has yet to hear from a neighbour, so keep the messages and send them again")
+var errAdrift = errors.New("this host is on a new or restored disk and has yet to hear from some neighbour, so keep the messages and send them again")
 
 // outcome is the final state of consecutive messages.
 type outcome struct {
@@ -30,8 +30,7 @@ func (m *Mailbox) Receipts(stream Stream, done func([]Receipt, error)) {
 // BatchReceipts is Receipts for the numbers of a batch that Send has not refused. It leaves out only those that this host
 // does not hold, and whose end it has yet to hear of.
 func (m *Mailbox) BatchReceipts(stream Stream, first, last uint64, done func([]Receipt, error)) {
-	answer := func(receipts []Receipt, err error) { m.answerSend(receipts, err, m.env.Now()+startGrace, done) }
-	m.answerOnDisk(stream, answer, func(s *outStream) []Receipt { return s.describeAll(first, last) })
+	m.answerSend(stream, first, last, m.env.Now()+startGrace, done)
 }
 
 func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), describe func(*outStream) []Receipt) {
@@ -42,16 +41,18 @@ func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), descr
 	m.Sync(func(err error) { done(receipts, err) })
 }
 
-// answerSend fails a send that would be called queued too soon, so that its agent repeats it.
-func (m *Mailbox) answerSend(receipts []Receipt, err error, until time.Duration, done func([]Receipt, error)) {
-	switch {
-	case err != nil || !slices.ContainsFunc(receipts, m.queuedTooSoon):
-		done(receipts, err)
-	case m.env.Now() >= until:
-		done(nil, errAdrift)
-	default:
-		m.env.After(retryPause, func() { m.answerSend(receipts, nil, until, done) })
-	}
+// answerSend fails a send that would be called queued too soon, so that its agent repeats it. A later state needs no neighbour.
+func (m *Mailbox) answerSend(stream Stream, first, last uint64, until time.Duration, done func([]Receipt, error)) {
+	m.answerOnDisk(stream, func(receipts []Receipt, err error) {
+		switch {
+		case err != nil || !slices.ContainsFunc(receipts, m.queuedTooSoon):
+			done(receipts, err)
+		case m.env.Now() >= until:
+			done(nil, errAdrift)
+		default:
+			m.env.After(retryPause, func() { m.answerSend(stream, first, last, until, done) })
+		}
+	}, func(s *outStream) []Receipt { return s.describeAll(first, last) })
 }
 
 func (m *Mailbox) queuedTooSoon(r Receipt) bool {

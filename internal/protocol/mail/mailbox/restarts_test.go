@@ -254,3 +254,53 @@ func TestNewDiskCallsNoMessageQueuedUntilANeighbourHasNamedItsEarlierLives(t *te
 		k.wantTexts(t, "open")
 	}
 }
+
+// Only c knows the life that sent "hello", and is down when its sender's host comes back without it.
+func TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		mesh := newTriangle()
+		a, b, k, disk := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}, sim.NewDisk()
+		a.Boot = 1
+		restart(a, nil)
+		if mesh.Run(time.Second); restored {
+			disk = a.Disk.Copy()
+		}
+		b.Crash()
+		mustPost(t, a, toHere(1), 1, "hello")
+		k.pollFor(mesh, 4*time.Second)
+		k.host.Crash()
+		restart(a, disk)
+		b.Start()
+		if got := answerTo(t, mesh, a, toHere(2)); got != 0 {
+			t.Errorf("restored %v: a message for the silent neighbour is in state %d", restored, got)
+		}
+		if got := answerTo(t, mesh, a, toThere); got != mailbox.Acknowledged {
+			t.Errorf("restored %v: a message for the other is in state %d", restored, got)
+		}
+		k.host.Start()
+		mesh.Run(3 * time.Second)
+		k.host.Crash()
+		if got := answerTo(t, mesh, a, toHere(3)); got != mailbox.Queued {
+			t.Errorf("restored %v: once both have answered, a message is in state %d", restored, got)
+		}
+		restart(a, nil)
+		k.host.Start()
+		k.pollFor(mesh, 20*time.Second)
+		k.wantTexts(t, "hello", "open", "open")
+	}
+}
+
+// answerTo returns the state that a plain send of "open" is told, or 0 if it fails.
+func answerTo(t *testing.T, mesh *sim.Mesh, h *sim.Host, stream mailbox.Stream) (state mailbox.State) {
+	t.Helper()
+	mustPost(t, h, stream, 1, "open")
+	h.Do(func(n *node.Node) {
+		n.Mailbox.BatchReceipts(stream, 1, 1, func(receipts []mailbox.Receipt, err error) {
+			if err == nil {
+				state = receipts[0].State
+			}
+		})
+	})
+	mesh.Run(4 * time.Second)
+	return state
+}
