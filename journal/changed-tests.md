@@ -687,3 +687,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The schedules' judge of one agent's order | A decision that is saved by a round which had opened before its agent named an earlier slot for another keeps the rank that it had then | As strict, and the old one was wrong on 7705626: no host can put behind what has opened already. A decision that is saved by any later round is ranked as before. No second reader has checked this row |
 | `TestLivingProgramLosesAtMostOneTryToANewerOne` | A batch with no session, on a new connection that a newer one has passed, must be sent back, and is then taken on that connection | The old demand was [WR2](bugs/WR2-same-text-passes-for-a-repeat.md): the host cannot tell that batch from a dead program's. So it is stricter on order, and weaker on tries in two of its eight variants. No second reader has checked this row |
 | The second expected failure of [PS3](bugs/PS3-message-sent-again-gets-a-gap.md) | It puts an image back, in place of a new disk | The old story gets no `queued` now, and is an ordinary test: `TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks` |
+| The tests of [UA10](bugs/UA10-late-old-host-makes-a-false-gap.md), and its expected failure | The sender's host loses its disk, where it only restarted | Harder. With its disk it now remembers the session, so they would pass whatever the old host did. The old story is an ordinary test |

@@ -2,9 +2,15 @@
 
 State: partly fixed
 
-Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, if its receiver's old host returns after most clocks have gone back.
+Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, if its sender's disk is lost and its receiver's old host returns after most clocks have gone back.
 
-**The fix.** The downtime was only in memory, and went by the host's own clock. At a start, each unfinished stream now gets the date at which others may forget it (`mailbox/downtime.go`). That is stored, and read by the clocks of the host and its neighbours.
+**The fix that needs no clock.** At a move, the sender's host marks the pair's open sessions, and keeps those beyond their time (`mailbox/witness.go`). However late the old host names one, it can say that it was confirmed.
+`TestNoClockMakesAGapOfAConsumedMessageWhileItsSendersHostHasItsDisk` failed before. It costs a small row for each, which version 7 passes over. A pair keeps 256, and none at the expense of a new session.
+
+**What is left** takes an old host that is down at the move, 256 later sessions, most clocks going back, and the loss of that witness. It goes with the sender's disk, or for room, or was never marked because that host was stopped and given the manifest by hand.
+With a lost disk the two runs below hold in full: the sender's host has an empty disk in both, and the receiver's knows the session in neither.
+
+**The fix before that.** The downtime was only in memory, and went by the host's own clock. At a start, each unfinished stream now gets the date at which others may forget it (`mailbox/downtime.go`). That is stored, and read by the clocks of the host and its neighbours.
 `TestOldHostRemembersItsDowntimeOverAnotherRestart` and `TestOldHostWhoseClockAloneMissedItsDowntimeMakesNoGap` failed before. It costs a small row for each such stream, which version 5 passes over.
 Only clocks that go back together are left, for the two runs below.
 

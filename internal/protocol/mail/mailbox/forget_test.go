@@ -88,8 +88,13 @@ func TestSessionInUseGoesOnWhileAFailingDiskKeepsTheCursorFull(t *testing.T) {
 	}
 }
 
-// consumeWhileTheOldHostIsDown moves a receiver from b, which is down with a copy of "open", to c. It reads that there, and both a and c forget the session.
+// consumeWhileTheOldHostIsDown moves a receiver from b, which is down with a copy of "open", to c. It reads that there, and then a loses its disk, and c forgets the session.
 func consumeWhileTheOldHostIsDown(t *testing.T) (mesh *sim.Mesh, b *sim.Host, r *reader) {
+	t.Helper()
+	return consumeAndRestart(t, func(*sim.Disk) *sim.Disk { return sim.NewDisk() })
+}
+
+func consumeAndRestart(t *testing.T, next func(*sim.Disk) *sim.Disk) (mesh *sim.Mesh, b *sim.Host, r *reader) {
 	t.Helper()
 	body := sim.Layout("a-b b-c a-c")
 	body.Agents = append(body.Agents, manifest.Agent{Name: "here", Host: 1})
@@ -102,7 +107,7 @@ func consumeWhileTheOldHostIsDown(t *testing.T) (mesh *sim.Mesh, b *sim.Host, r 
 	move(t, mesh, here, c)
 	r = read(mesh, c, here)
 	mesh.Run(5 * time.Second)
-	restart(a, a.Disk.Copy())
+	restart(a, next(a.Disk))
 	a.Node.Mailbox.Limits.Kept, c.Node.Mailbox.Limits.Kept = 1, 1
 	for session := range uint64(5) {
 		postInBriefSession(t, a, toHere(session+2))
@@ -159,4 +164,14 @@ func bringTheOldHostBack(t *testing.T, slow ...string) *reader {
 	b.Start()
 	mesh.Run(40 * time.Second)
 	return r
+}
+
+func TestNoClockMakesAGapOfAConsumedMessageWhileItsSendersHostHasItsDisk(t *testing.T) {
+	mesh, b, r := consumeAndRestart(t, (*sim.Disk).Copy)
+	for _, h := range mesh.Hosts {
+		h.ClockError = -220 * time.Second
+	}
+	b.Start()
+	mesh.Run(40 * time.Second)
+	r.want(t)
 }

@@ -191,6 +191,7 @@ func (m *Mailbox) followMoves() {
 	for _, lane := range m.out.list {
 		left, to := !m.local(lane.From), m.peerOf(lane.To)
 		if from := lane.peer; !left && from != nil && to != nil && from != to && from.channel.Host != m.env.Self {
+			m.keepWitnesses(lane)
 			m.sendDeposit(lane)
 		}
 		lane.moveTo(to)

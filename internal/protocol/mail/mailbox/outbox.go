@@ -105,6 +105,8 @@ type outStream struct {
 	brief bool
 	// restored says that it was read from the disk.
 	restored bool
+	// witness says that a former host of its receiver may yet name it.
+	witness bool
 
 	unsaved, untold bool
 }

@@ -100,12 +100,12 @@ func (m *Mailbox) sweepOut() {
 	}
 	m.out.sweepAt = now + sweepEvery
 	m.out.list = slices.DeleteFunc(m.out.list, func(lane *outLane) bool {
-		excess := m.Limits.Spare(len(lane.streams), m.out.held)
+		excess, witnesses := m.Limits.Spare(len(lane.streams), m.out.held), m.witnessesToSpare(lane)
 		lane.streams = slices.DeleteFunc(lane.streams, func(s *outStream) bool {
-			if excess <= 0 || m.owesGaps(s) || len(s.runs) > 0 || s.keepUntil > m.age(now) {
+			if excess <= 0 || m.owesGaps(s) || len(s.runs) > 0 || s.keepUntil > m.age(now) || s.witness && witnesses <= 0 {
 				return false
 			}
-			excess--
+			excess, witnesses = excess-1, witnesses-change(false, s.witness)
 			m.forgetOut(s)
 			return true
 		})
@@ -119,7 +119,9 @@ func (m *Mailbox) sweepOut() {
 }
 
 func (m *Mailbox) forgetOut(s *outStream) {
-	delete(m.out.streams, s.Stream)
+	if delete(m.out.streams, s.Stream); s.witness {
+		m.env.Disk.Delete(rows.Witnesses, s.row())
+	}
 	s.lane.charged.AddSessions(-room.SessionBytes - len(s.outcomes)*room.OutcomeBytes)
 	m.saveOut(s)
 }
