@@ -142,16 +142,22 @@ func (c *Calendar) Redate(e *Expiry, now time.Duration) {
 	}
 }
 
-// DisputedUntil returns how long a restored run lives by the half of the clocks that leaves it more, or 0 if they are not evenly split.
+// DisputedUntil returns how long a restored run lives by this host's clock or by half of all, whichever leaves it more. It is 0 if they agree, and did at its writing.
+// A clock that no neighbour has borne out ends nothing.
 func (c *Calendar) DisputedUntil(e *Expiry) time.Duration {
 	if e.Sure() {
 		return 0
 	}
 	now := c.env.DateIn(0)
-	if now.Near == now.Far || !c.KnowsTime() || c.env.Wall().Before(c.env.Manifest().Issued) {
+	switch {
+	case !c.KnowsTime() || c.env.Wall().Before(c.env.Manifest().Issued):
+		return 0
+	case !now.Heard:
+		return e.date.limit
+	case now.Near|now.Far|e.date.Near|e.date.Far == 0:
 		return 0
 	}
-	moved := min(now.Near-e.date.Near, now.Far-e.date.Far)
+	moved := min(now.Near-e.date.Near, now.Far-e.date.Far, 0)
 	return c.env.Now() + min(e.date.limit-c.env.Now(), time.UnixMilli(e.date.Own-moved).Sub(time.UnixMilli(now.Own)))
 }
 

@@ -14,9 +14,11 @@ import (
 )
 
 // newWatchedRing has hosts that tell each other their clocks all the time, and the agent here on c.
-func newWatchedRing() (mesh *sim.Mesh, a, c *sim.Host) {
-	body := sim.Layout("a-b b-c c-a")
-	body.Issued, body.Agents = sim.Epoch, append(body.Agents, manifest.Agent{Name: "here", Host: 2})
+func newWatchedRing() (mesh *sim.Mesh, a, c *sim.Host) { return newWatched("a-b b-c c-a") }
+
+func newWatched(edges string) (mesh *sim.Mesh, a, c *sim.Host) {
+	body := sim.Layout(edges)
+	body.Issued, body.Agents = sim.Epoch, append(body.Agents[:here], manifest.Agent{Name: "here", Host: 2})
 	mesh = sim.New(sim.Options{Body: body, Build: func(env *core.Env) *node.Node {
 		n := node.New(env)
 		env.Started.Watch(func() { n.Watch.Start() })
@@ -445,5 +447,35 @@ func TestSendersHostSettlesADisputeOfClocksAndIsNotNeededForIt(t *testing.T) {
 		r := read(mesh, c, here)
 		mesh.Run(5 * time.Second)
 		r.want(t, want)
+	}
+}
+
+// The message has 17 s left. Its sender's host has run all along, and is heard only when the wrong clocks have had their say.
+func TestNoDisputedClockAtTheReceiversRebootEndsAMessageEarly(t *testing.T) {
+	tooltest.Slow(t)
+	for name, each := range map[string]struct {
+		own, others, unread time.Duration
+		cutOff              string
+	}{
+		"its own is a little fast":       {own: 30 * time.Second, cutOff: "a"},
+		"or takes only some of the time": {own: 8 * time.Second, cutOff: "a", unread: 6 * time.Second},
+		"it is fast, and hears no other": {own: time.Hour, cutOff: "c"},
+		"the others are fast":            {others: time.Hour, cutOff: "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh, a, c := newWatched("a-b b-c c-d d-b")
+			postUntil(t, mesh, a, toHere(1), "open", 20*time.Second, mailbox.Acknowledged)
+			c.Crash()
+			mesh.Run(3 * time.Second)
+			c.ClockError, mesh.Host("b").ClockError, mesh.Host("d").ClockError = each.own, each.others, each.others
+			mesh.Partition(mesh.Host(each.cutOff).ID)
+			c.Start()
+			mesh.Run(5 * time.Second)
+			mesh.Heal()
+			mesh.Run(each.unread)
+			r := read(mesh, c, here)
+			mesh.Run(10 * time.Second)
+			r.wantTexts(t, "open")
+		})
 	}
 }

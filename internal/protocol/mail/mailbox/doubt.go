@@ -35,6 +35,8 @@ func (m *Mailbox) takeWord(s *inStream, said word) {
 		case !r.missing:
 		case said.unfinished: // What it has may end short of what is missing, if its disk is old. So each later status asks again.
 			s.asking = true
+		case r.outvoted:
+			m.waitAtMost(r, m.env.Now()+furtherGrace)
 		default:
 			m.waitAtMost(r, m.env.Now()+resendGrace)
 		}

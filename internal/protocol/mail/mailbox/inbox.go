@@ -167,6 +167,8 @@ type inRun struct {
 	restored bool
 	// disputed is a later one that some of the wall clocks gave it, or 0.
 	disputed time.Duration
+	// outvoted is for one that is missing because the clocks have ended it, though not all of them.
+	outvoted bool
 
 	// handed is to the present reader, and handedBefore to an earlier one of this life.
 	handed, handedBefore bool

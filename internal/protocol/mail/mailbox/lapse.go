@@ -49,7 +49,13 @@ func (m *Mailbox) redateByCopy(r, again *inRun) {
 	switch guess := again.blank > 0 && again.byWall; {
 	case guess:
 	case r.restored && again.blank == 0 && min(r.Deadline, latest)-again.Deadline <= channel.MaxTransit: // Its sender's host knows better than this one's clocks.
-		r.Expiry, r.restored, r.byWall = expiry.At(min(r.Deadline, again.Deadline)), false, again.byWall
+		deadline := again.Deadline
+		if again.byWall || again.life != r.life { // An agent's repeat may have a later expiry.
+			deadline = min(deadline, r.Deadline)
+		} else {
+			r.disputed = 0
+		}
+		r.Expiry, r.restored, r.byWall = expiry.At(deadline), false, again.byWall
 	case r.restored:
 		r.Deadline = min(r.Deadline, latest)
 	case again.blank == 0 && !r.stored && r.sent.peer != nil && again.Deadline <= r.sent.latest:
@@ -96,7 +102,8 @@ func (r *inRun) doubtedUntil(now time.Duration) time.Duration {
 func (m *Mailbox) expireRun(r *inRun, now time.Duration) {
 	switch lapsed, until := m.lapsed(r, now); {
 	case until > 0:
-		r.Expiry = expiry.At(until)
+		clocks := m.env.DateIn(0)
+		r.Expiry, r.outvoted = expiry.At(until), r.restored && clocks.Heard && clocks.Near == clocks.Far
 		m.miss(r)
 		m.hurryAnswer(r.stream)
 	case lapsed:
