@@ -2,9 +2,21 @@
 
 State: partly fixed
 
-Known issue (Sending messages): An acknowledged message is lost if both hosts lose their disks. It leaves no gap if they were not in touch for some seconds between the two losses.
+Known issue (Sending messages): An acknowledged message is lost if both hosts lose their disks. It leaves no gap if they were not in touch for a few seconds between the two losses.
 
-**The fix.** A second after a channel has begun, the receiver's host hands back the [counterfoil](../mail-counterfoils.md) of each waiting stream that the sender's host has not sent again (`mailbox/orphans.go`).
+**Three more ways to lose the gap** were found by reading, after a check of version 7 had lost 15 messages with the losses 4 s apart, under overload. We did not trace that run.
+
+| Cause | Fix |
+| --- | --- |
+| A save of over 64 sessions of a pair brought counterfoils for only the last 64. The others were acknowledged with none, and left no gap however far apart the losses were | Further records follow, and nothing is acknowledged before the last |
+| Counterfoils went back at 16 a second, and only while no other answer waited | 96 a second |
+| If the receiver's disk went first, the messages could wait long for room or for a thin line | A second after the channel begins, the sender's host gives notice of those that are still not stored. The receiver's host keeps that in memory, and hands it back on the next channel |
+
+`TestEverySessionLeavesAGapThoughTwoDisksAreLostInQuickSuccession` had 65 gaps of 100 and 16 of 60, and `TestAcknowledgedMessagesThatWaitForRoomLeaveAGap` none. A notice costs a signature and about 100 bytes for each session.
+
+**What is left** needs two lost disks, where `acknowledged` promises to outlast one. If both go at once, every disk and process is as in a mesh in which nothing was sent, so a gap in the one run is false in the other. The next message has `after_start`.
+
+**The first fix.** A second after a channel has begun, the receiver's host hands back the [counterfoil](../mail-counterfoils.md) of each waiting stream that the sender's host has not sent again (`mailbox/orphans.go`).
 That stores it until the receiver confirms. It tells of it as a former host of the receiver would: ahead of the pair's next message, or at the expiry. So a later second loss leaves a marked gap, and until then the agent's repeat is delivered as before.
 `TestMessageThatTwoDisksLoseInTurnLeavesAGap` and `TestOrphanWithNothingBehindItIsAGapOnlyAtItsExpiry` failed before. `TestOrphanThatIsConsumedLeavesNoGap` guards the other side.
 

@@ -13,7 +13,7 @@ import (
 
 const purposeCounterfoil = keys.Purpose("mail counterfoil")
 
-// maxCovered bounds the sessions whose counterfoils one record brings.
+// maxCovered bounds the sessions whose counterfoils one record brings. One that is full is followed by another.
 const maxCovered = 64
 
 // One host can have checkBurst counterfoils checked at once, and then one in each checkGap.
@@ -88,20 +88,21 @@ func (m *Mailbox) cover(s *outStream) counterfoil {
 func (l *outLane) putWritten(w *wire.Writer) {
 	l.put(w)
 	bare := slices.DeleteFunc(slices.Clone(l.streams), func(s *outStream) bool { return len(s.runs) == 0 || s.covered == s.accepted })
-	wire.PutList(w, bare[max(len(bare)-maxCovered, 0):], func(w *wire.Writer, s *outStream) {
+	l.written = len(bare) >= maxCovered
+	wire.PutList(w, bare[:min(len(bare), maxCovered)], func(w *wire.Writer, s *outStream) {
 		w.Fixed64(s.Session)
 		l.peer.m.cover(s).put(w)
 	})
 }
 
 func (p *peer) receiveWritten(r *wire.Reader) {
-	agents := readPair(r)
-	for range r.Count(maxCovered) {
+	agents, count := readPair(r), r.Count(maxCovered)
+	for range count {
 		if s, brought := p.m.in.streams[Stream{agents.From, agents.To, r.Fixed64()}], readCounterfoil(r); s != nil && p.maySend(agents) {
 			s.keepCounterfoil(brought)
 		}
 	}
-	if lane := p.m.in.lanes[agents]; r.Finish() == nil && lane != nil {
+	if lane := p.m.in.lanes[agents]; r.Finish() == nil && lane != nil && count < maxCovered {
 		p.takeWritten(lane)
 	}
 }

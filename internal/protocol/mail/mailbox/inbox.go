@@ -83,6 +83,8 @@ type inLane struct {
 	// arrival is nil until the former hosts of its receiver are asked. returned says that it has moved during this start.
 	arrival  *arrival
 	returned bool
+	// noticed says that some stream has had a notice.
+	noticed bool
 	// awaited has the next save write all of the lane's runs.
 	awaited bool
 	window  window
@@ -110,6 +112,8 @@ type inStream struct {
 	counterfoilStored uint64
 	// handedBackOn is the channel that has taken it back to a sender's host which had lost the stream.
 	handedBackOn spell
+	// notice is for messages that this host has acknowledged, and lost.
+	notice *orphan
 	// heldThrough is how far the present reader has it from an earlier connection.
 	heldThrough uint64
 	// lasting is how far a sweep has made sure that the disk has it as consumed.

@@ -1,12 +1,16 @@
 package mailbox_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // orphanOpen has "open" acknowledged at c, and then lost with the disk of a.
@@ -108,4 +112,65 @@ func TestHostThatTheSenderHasLeftTellsOfItsOrphansAheadOfLaterMessages(t *testin
 	k.pollFor(mesh, 30*time.Second)
 	k.wantMarks(t, "gap?", "^close")
 	wantNoOrphans(t, b)
+}
+
+// gapsAfterTwoLosses has a message acknowledged in each of some sessions, and then takes both disks, so long apart.
+func gapsAfterTwoLosses(t *testing.T, sessions uint64, apart time.Duration) (gaps int) {
+	t.Helper()
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	postUntil(t, mesh, a, toHere(1), "hello", long, mailbox.Acknowledged)
+	a.Do(func(n *node.Node) {
+		for session := range sessions - 1 {
+			payloads := tooltest.Must(mailbox.Pack([][]byte{[]byte("open")}))
+			if _, _, err := n.Mailbox.Send(mailbox.Batch{Stream: toHere(session + 2), First: 1, Payloads: payloads, Expiry: long, FirstTry: true}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+	mesh.Run(5 * time.Second)
+	restart(a, sim.NewDisk())
+	mesh.Run(apart)
+	restart(k.host, sim.NewDisk())
+	mustPost(t, a, toHere(sessions+1), 1, "close")
+	k.pollFor(mesh, 30*time.Second)
+	return slices.IndexFunc(k.story, func(told string) bool { return told != "gap" })
+}
+
+func TestEverySessionLeavesAGapThoughTwoDisksAreLostInQuickSuccession(t *testing.T) {
+	for _, each := range []struct {
+		sessions uint64
+		apart    time.Duration
+	}{{60, 2 * time.Second}, {100, 15 * time.Second}} {
+		if gaps := gapsAfterTwoLosses(t, each.sessions, each.apart); gaps != int(each.sessions) {
+			t.Errorf("with %v between the losses, %d of %d sessions left a gap", each.apart, gaps, each.sessions)
+		}
+	}
+}
+
+// The receiver's host has lost its disk, and has no room to take the messages again.
+func TestAcknowledgedMessagesThatWaitForRoomLeaveAGap(t *testing.T) {
+	for want, repeated := range map[string]bool{"gap": false, "open": true} {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
+		postUntil(t, mesh, a, toHere(2), "open", long, mailbox.Acknowledged)
+		restart(k.host, sim.NewDisk())
+		limits := &k.host.Node.Mailbox.Limits
+		usual := limits.BoxBytes
+		limits.BoxBytes = 8 << 10
+		mustPost(t, k.host, mailbox.Stream{From: 2, To: here, Session: 1}, 1, strings.Repeat("x", 3900))
+		mesh.Run(2 * time.Second)
+		restart(a, sim.NewDisk())
+		limits.BoxBytes = usual
+		k.pollFor(mesh, 30*time.Second)
+		if k.story = nil; repeated {
+			mustPost(t, a, toHere(1), 1, "open")
+			mustPost(t, a, toHere(2), 1, "open")
+		}
+		mustPost(t, a, toHere(3), 1, "close")
+		k.pollFor(mesh, 30*time.Second)
+		k.want(t, want, want, "close")
+		wantNoOrphans(t, a)
+	}
 }

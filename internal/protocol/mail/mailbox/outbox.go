@@ -95,6 +95,8 @@ type outStream struct {
 	acknowledged, held uint64
 	// covered is the number of the last counterfoil to leave since the lane was rewound.
 	covered uint64
+	// noticedOn is the channel that has taken a notice of it.
+	noticedOn spell
 	// life is that of the last run to be finished, which may be the receiver's head.
 	life uint64
 	// keepUntil is the age up to which its sender may ask about it.

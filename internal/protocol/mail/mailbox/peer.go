@@ -96,7 +96,9 @@ func (p *peer) Reset() {
 	p.askAboutOrphans()
 	for _, lane := range p.lanes {
 		lane.rest, lane.credit = nil, credit.Credit{}
-		lane.restart()
+		if lane.restart(); slices.ContainsFunc(lane.streams, func(s *outStream) bool { return s.notice() != nil }) {
+			p.m.handing.By(p.m.env.Now() + orphanWait)
+		}
 	}
 	for _, lane := range p.m.in.list {
 		if lane.aheadOn.peer == p {
@@ -109,8 +111,8 @@ func (p *peer) Reset() {
 			for _, s := range lane.streams {
 				s.lacks, s.told = false, 0 // All is about to come again.
 			}
-			if p.m.askAgain(lane); lane.held.Runs > 0 || lane.missing > 0 {
-				p.m.handing.By(p.m.env.Now() + orphanStep)
+			if p.m.askAgain(lane); lane.mayHaveOrphans() {
+				p.m.handing.By(p.m.env.Now() + orphanWait)
 			}
 		} else if slices.Contains(lane.move.silent, p) {
 			p.sayOfPair(kindLeft, lane.pair)
@@ -182,7 +184,6 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 
 func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 	if lane.written && lane.rest == nil {
-		lane.written = false
 		putRecord(w, kindWritten, lane.putWritten)
 		return
 	}

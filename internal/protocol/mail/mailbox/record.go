@@ -57,6 +57,7 @@ const (
 	// The answer, behind that word.
 	kindAllTold
 	// From the receiver's host: the counterfoil of waiting messages that the sender's has not sent again.
+	// From the sender's: that of acknowledged ones which the receiver's has not named again.
 	kindOrphan
 	// From the sender's host, to one that the receiver leaves: a piece of a part of a deposit.
 	kindDeposit
