@@ -2,7 +2,11 @@
 
 State: partly fixed
 
-Known issue (wrong): If its receiver moves, an acknowledged message can become a gap when its sender's disk was lost or restored before the move, or a later message overtakes it. Keep each until its final receipt.
+Known issue (wrong): If its receiver moves, an acknowledged message can become a gap when its sender's disk was lost or restored before a forced move, or after it while the old host is silent. Keep each until its final receipt.
+
+**The fix of the race.** A message that was sent just after the loss could leave before the deposit came, which was then passed over. So one fault after a move was enough.
+A host that no voucher shows to have its latest disk now asks the receiver's old host for its deposits, and holds that pair until the answer (`mailbox/reclaim.go`). `TestMessageThatIsSentJustAfterALostDiskWaitsForTheDeposit` failed before.
+After a reboot or a lost disk, the first message for an agent that has moved so waits one round trip. If the old host is silent, it waits 3 s, or half of its time. A deposit costs one more sync, a vouched one.
 
 **The fix of the loss.** At the move, the sender's host deposits a signed backup of the pair's outbox with the old host (`mailbox/deposit.go`). That gives it back on each new channel, and erases it once the receiver has confirmed or all has expired.
 A sender's host on a new disk restores it as any backup, so the messages come with `may_repeat` and `may_be_late`, and overtake nothing. The old host cannot alter it, and is given only payloads that it has had.
@@ -30,7 +34,7 @@ With version 7's deposits, seed 4854 gave a message with no gap or mark for an e
 
 - The sender's disk was lost or restored before the move. `publish` refuses the first unless it is forced. Or the old host was out of reach at the move, or until the new host had given up.
 - The sender's host has a new key, or the sender has moved too, or the receiver has moved on from a host that is down.
-- A later message of the pair has left before the deposit comes. Or one waits there from before another restart, or its agent has repeated only the start of a session.
+- A later message of the pair has left before the deposit comes, because the old host was silent for 3 s, or the restored disk lacked the manifest. Or one waits there from before another restart, or its agent has repeated only the start of a session.
 - The list of waiting runs is over 2 MiB, or the old host's room for deposits is full.
 
 Two designs for the first case were weighed, and neither was built. The old host could hand its copies on, marked as unproved. But a stolen former host could then put words in a sender's mouth, for every program that does not know the mark.

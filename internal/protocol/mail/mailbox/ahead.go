@@ -20,7 +20,7 @@ func (m *Mailbox) mayGoAhead(r *outRun) bool {
 
 // mayLeave is for the next run of a lane. None goes ahead while the lane is being written, since word of that is for all that have left.
 func (l *outLane) mayLeave(r *outRun) bool {
-	if r.lost && !r.done && l.partsUntil > 0 {
+	if (r.lost && !r.done || l.reclaims != nil) && l.partsUntil > 0 {
 		return false
 	}
 	return r.synced || r.blank > 0 || r.done || r.ahead && l.syncs == 0

@@ -74,6 +74,7 @@ func (m *Mailbox) sendDeposit(lane *outLane) {
 		}
 		m.putDeposited(w, r, payloads)
 	})
+	m.env.SyncVouched(func(error) {}) // No copy of the disk that lacks these passes for the latest.
 	d := deposit{pair: lane.pair, until: latest}
 	if !m.sendPart(lane.peer, d, w) {
 		return

@@ -193,3 +193,38 @@ func TestDepositFromBeforeAnotherMoveBringsNothingConsumedBack(t *testing.T) {
 		t.Errorf("the agent got %q again", cursorless.texts)
 	}
 }
+
+// The old host is a little slower to hear of the new start than the receiver's.
+func TestMessageThatIsSentJustAfterALostDiskWaitsForTheDeposit(t *testing.T) {
+	for _, cutOff := range []time.Duration{0, 5 * time.Second} {
+		mesh, a, c, k := depositAtC(t, long, "open")
+		a.Crash()
+		k.host.Start()
+		mesh.Run(time.Second)
+		mesh.Partition(a.ID)
+		restart(a, sim.NewDisk())
+		mustPost(t, a, toHere(3), 1, "close")
+		mesh.Run(cutOff)
+		c.Pause()
+		mesh.Heal()
+		mesh.RunUntil(10*time.Second, func() bool { _, known := a.Node.Env.Presence.Newest(k.host.ID); return known })
+		mesh.Run(500 * time.Millisecond)
+		c.Resume()
+		k.pollFor(mesh, 30*time.Second)
+		k.wantTexts(t, "open", "close")
+	}
+}
+
+func TestMessageForAMovedReceiverWaitsOnlyForTheOldHostsAnswer(t *testing.T) {
+	for down, most := range map[bool]time.Duration{false: time.Second, true: 7 * time.Second} {
+		mesh, a, c, k := depositAtC(t, long)
+		if k.host.Start(); down {
+			c.Crash()
+		}
+		restart(a, nil)
+		mesh.Run(3 * time.Second)
+		mustPost(t, a, toHere(1), 1, "open")
+		k.pollFor(mesh, most)
+		k.wantTexts(t, "open")
+	}
+}

@@ -60,6 +60,8 @@ type Mailbox struct {
 	// formers does the same for the hosts that they have left.
 	formers   map[AgentID][]core.HostID
 	inquiries map[uint64]*inquiry
+	// caughtUpAt is the manifest that was the latest once a neighbour had had time to bring those that this start lacked, or 0.
+	caughtUpAt uint64
 
 	out      outbox
 	in       inbox
@@ -100,6 +102,7 @@ func New(env *core.Env) *Mailbox {
 	env.ManifestChanged.Watch(m.followManifest)
 	env.StandingChanged.Watch(func() { m.withdraw(m.in.list) })
 	env.CatchUp.Done.Watch(m.offerRestored)
+	env.LinkUp.Watch(m.noteLink)
 	env.ProofsHeard.Watch(m.offerAll)
 	return m
 }

@@ -75,6 +75,8 @@ type outLane struct {
 	sentAhead, written bool
 	// partsUntil, unless 0, is how long the runs that have no payloads wait for the next part of a deposit.
 	partsUntil time.Duration
+	// reclaims is a host that may keep one, and for which all runs wait as long.
+	reclaims *peer
 }
 
 type outStream struct {
@@ -286,6 +288,7 @@ func (m *Mailbox) outLane(p pair) *outLane {
 	m.out.lanes[p] = lane
 	m.out.list = append(m.out.list, lane)
 	lane.moveTo(m.peerOf(p.To))
+	m.reclaim(lane)
 	return lane
 }
 

@@ -44,6 +44,8 @@ type peer struct {
 	// deposits wait for the channel, and deposited is the beginning of one that is coming.
 	deposits  []outDeposit
 	deposited []byte
+	// reclaiming says that it has been asked for this host's own, and returnedAll that it has answered.
+	reclaiming, returnedAll bool
 
 	// As the sender's host.
 	lanes   []*outLane
@@ -93,8 +95,13 @@ func (p *peer) Reset() {
 	p.epoch, p.lives, p.toldLives, p.toldAll = p.epoch+1, nil, 0, false
 	p.deposits, p.deposited = nil, nil
 	p.returnDeposits()
-	p.askAboutOrphans()
+	if p.askAboutOrphans(); p.reclaiming {
+		p.askForDeposits()
+	}
 	for _, lane := range p.lanes {
+		if p.epoch == 1 {
+			p.m.reclaim(lane)
+		}
 		lane.rest, lane.credit = nil, credit.Credit{}
 		if lane.restart(); slices.ContainsFunc(lane.streams, func(s *outStream) bool { return s.notice() != nil }) {
 			p.m.handing.By(p.m.env.Now() + orphanWait)
@@ -367,6 +374,12 @@ func (p *peer) Record(record []byte) error {
 		p.receiveDeposit(r, p.keepDeposit)
 	case kindReturned:
 		p.receiveDeposit(r, p.m.redeem)
+	case kindReclaim:
+		ofPair(r, p.answerReclaim)
+	case kindAllReturned:
+		if p.receiveDeposit(r, func(deposit) {}); r.Err() == nil {
+			p.takeAllReturned()
+		}
 	case kindConfirmed:
 		p.answerConfirmed(r)
 	case kindOrphan:

@@ -65,6 +65,10 @@ const (
 	kindReturned
 	// From a host that keeps an orphan: how far is its stream confirmed? kindMovedOn is the answer.
 	kindConfirmed
+	// From a host that may have lost its outbox, to one that a receiver has left: it waits for its deposits.
+	kindReclaim
+	// The answer, behind their first parts.
+	kindAllReturned
 )
 
 // The flags of a run's record.

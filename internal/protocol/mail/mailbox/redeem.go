@@ -40,6 +40,7 @@ func (m *Mailbox) redeem(d deposit) {
 		restored = m.restorePayloads(r)
 	}
 	if lane := m.out.lanes[d.pair]; restored {
+		lane.reclaims = nil
 		m.awaitParts(lane, m.env.Now()+formerGrace, lane.runs()...)
 	}
 }
@@ -222,7 +223,7 @@ func (m *Mailbox) awaitParts(lane *outLane, until time.Duration, behind ...*outR
 	lane.partsUntil = until
 	m.env.After(until-now, func() {
 		if lane.partsUntil == until {
-			lane.partsUntil = 0
+			lane.partsUntil, lane.reclaims = 0, nil
 			lane.askTurn()
 		}
 	})
