@@ -563,6 +563,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | fixed |
 | [WA1](WA1-new-archivers-hold-up-a-retirement.md) | A retired authority's last hosts cannot be retired once both archivers have had new disks | fixed |
 | [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | partly fixed |
+| [WR3](WR3-deposits-of-many-pairs-are-dropped.md) | Beyond 256 parts, deposits were dropped in silence | fixed |
+| [WR4](WR4-deposit-is-lost-with-its-channel.md) | A deposit was sent once, and was lost with its channel | fixed |
 | [ZP1](ZP1-paused-host-panics.md) | A host that was paused while it sent a request for history crashed | fixed |
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |

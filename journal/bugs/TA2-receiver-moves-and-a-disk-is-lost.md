@@ -32,7 +32,7 @@ With version 7's deposits, seed 4854 gave a message with no gap or mark for an e
 
 **What remains.** The message is still a gap in these cases:
 
-- The sender's disk was lost or restored before the move. `publish` refuses the first unless it is forced. Or the old host was out of reach at the move, or until the new host had given up.
+- The sender's disk was lost or restored before the move. `publish` refuses the first unless it is forced. Or the old host was out of reach from the move until the loss, or until the new host had given up.
 - The sender's host has a new key, or the sender has moved too, or the receiver has moved on from a host that is down.
 - A later message of the pair has left before the deposit comes, because the old host was silent for 3 s, or the restored disk lacked the manifest. Or one waits there from before another restart, or its agent has repeated only the start of a session.
 - The list of waiting runs is over 2 MiB, or the old host's room for deposits is full.

@@ -33,7 +33,17 @@ type deposit struct {
 	until time.Duration
 }
 
-// sendDeposit is for a lane whose receiver is about to leave its peer.
+// depositAgain is for a channel that has begun. The last may have taken a deposit with it, so one is made for what the new host still lacks.
+func (p *peer) depositAgain() {
+	lacked := func(s *outStream) bool { return len(s.runs) > 0 && max(s.held, s.runs[0].first-1) < s.formerHad }
+	for _, lane := range p.m.out.list {
+		if lane.former == p && lane.formerUntil == p.m.env.Chain.AgentSince(lane.To) && !lane.left && slices.ContainsFunc(lane.streams, lacked) {
+			p.m.sendDeposit(lane)
+		}
+	}
+}
+
+// sendDeposit is for a lane whose receiver has left its former host.
 func (m *Mailbox) sendDeposit(lane *outLane) {
 	var runs []*outRun
 	streams, latest := slices.DeleteFunc(slices.Clone(lane.streams), func(s *outStream) bool { return !m.owesGaps(s) }), time.Duration(0)
@@ -48,10 +58,8 @@ func (m *Mailbox) sendDeposit(lane *outLane) {
 		}
 	}
 	// Only those can have been acknowledged, and that host must read no others.
-	hasHad := func(r *outRun) bool {
-		return r.blank == 0 && (r.held >= r.first || r.sentTo != 0 && r.sentTo == lane.peer.channel.Life())
-	}
-	if !slices.ContainsFunc(runs, hasHad) || !m.env.Manifest().Active(lane.peer.channel.Host) {
+	hasHad := func(r *outRun) bool { return r.blank == 0 && r.first <= r.stream.formerHad }
+	if !slices.ContainsFunc(runs, hasHad) || !m.env.Manifest().Active(lane.former.channel.Host) {
 		return
 	}
 	sortByPlace(runs)
@@ -76,14 +84,14 @@ func (m *Mailbox) sendDeposit(lane *outLane) {
 	})
 	m.env.SyncVouched(func(error) {}) // No copy of the disk that lacks these passes for the latest.
 	d := deposit{pair: lane.pair, until: latest}
-	if !m.sendPart(lane.peer, d, w) {
+	if !m.sendPart(lane.former, d, w) {
 		return
 	}
 	for d.part++; len(further) > 0 && d.part != 0; d.part++ {
 		for w = nil; len(further) > 0 && len(w) < partPayloads; further = further[1:] {
 			m.putDeposited(&w, further[0], further[0].payloads.data)
 		}
-		m.sendPart(lane.peer, d, w)
+		m.sendPart(lane.former, d, w)
 	}
 }
 
@@ -166,7 +174,7 @@ func (p *peer) receiveDeposit(r *wire.Reader, take func(deposit)) {
 	}
 	if r.Err() == nil && last {
 		d := deposit{agents, part, p.deposited, p.m.env.Now() + left}
-		if p.deposited = nil; len(d.signed) > len(keys.Signature{}) && p.mayCheck() {
+		if p.deposited = nil; len(d.signed) > len(keys.Signature{}) {
 			take(d)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -225,6 +226,56 @@ func TestMessageForAMovedReceiverWaitsOnlyForTheOldHostsAnswer(t *testing.T) {
 		mesh.Run(3 * time.Second)
 		mustPost(t, a, toHere(1), 1, "open")
 		k.pollFor(mesh, most)
+		k.wantTexts(t, "open")
+	}
+}
+
+func TestDepositsOfManyPairsAllComeBack(t *testing.T) {
+	tooltest.Slow(t)
+	const senders = 300
+	mesh := newTriangle()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("b")}
+	amend(t, mesh, func(draft *manifest.Draft) {
+		for n := range senders {
+			draft.Agents = append(draft.Agents, manifest.Agent{Name: fmt.Sprint("sender-", n), Host: a.ID})
+		}
+	})
+	k.host.Crash()
+	for n := range mailbox.AgentID(senders) {
+		mustPost(t, a, mailbox.Stream{From: there + 1 + n, To: here, Session: 1}, 1, "open")
+	}
+	mesh.Run(3 * time.Second)
+	move(t, mesh, here, k.host)
+	restart(a, sim.NewDisk())
+	k.host.Start()
+	if k.pollFor(mesh, 20*time.Second); len(k.texts) != senders {
+		t.Errorf("the agent got %d of %d", len(k.texts), senders)
+	}
+}
+
+func TestDepositThatIsLostWithItsChannelIsMadeAgain(t *testing.T) {
+	tooltest.Slow(t)
+	for _, restarted := range []string{"a", "c"} {
+		mesh := newTriangle()
+		a, c, k := mesh.Host("a"), mesh.Host("c"), &keeper{host: mesh.Host("b")}
+		postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
+		k.host.Crash()
+		mesh.Partition(c.ID)
+		move(t, mesh, here, k.host)
+		mustPost(t, a, toHere(1), 2, "secret")
+		mesh.Run(time.Second)
+		restart(mesh.Host(restarted), nil)
+		mesh.Heal()
+		mesh.Run(8 * time.Second)
+		c.Disk.Scan(rows.In.Runs, nil, func(_, row []byte) bool {
+			if bytes.Contains(row, []byte("secret")) {
+				t.Error("the old host was given a message from after the move")
+			}
+			return true
+		})
+		restart(a, sim.NewDisk())
+		k.host.Start()
+		k.pollFor(mesh, 30*time.Second)
 		k.wantTexts(t, "open")
 	}
 }

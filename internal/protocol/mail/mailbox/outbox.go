@@ -77,6 +77,9 @@ type outLane struct {
 	partsUntil time.Duration
 	// reclaims is a host that may keep one, and for which all runs wait as long.
 	reclaims *peer
+	// former is the host that the receiver left in the manifest formerUntil, or nil.
+	former      *peer
+	formerUntil uint64
 }
 
 type outStream struct {
@@ -111,6 +114,8 @@ type outStream struct {
 	restored bool
 	// witness says that a former host of its receiver may yet name it.
 	witness bool
+	// formerHad is how far the lane's former host has been sent it.
+	formerHad uint64
 
 	unsaved, untold bool
 }

@@ -44,6 +44,8 @@ type peer struct {
 	// deposits wait for the channel, and deposited is the beginning of one that is coming.
 	deposits  []outDeposit
 	deposited []byte
+	// redeemed has the rows of the sound ones that this channel has brought back.
+	redeemed map[string]bool
 	// reclaiming says that it has been asked for this host's own, and returnedAll that it has answered.
 	reclaiming, returnedAll bool
 
@@ -93,8 +95,15 @@ func (p *peer) Reset() {
 	p.early, p.blocked, p.waiting, p.owing = nil, nil, nil, nil
 	p.pieces, p.pulse, p.begun, p.taken = pieces{}, pulse{}, 0, nil
 	p.epoch, p.lives, p.toldLives, p.toldAll = p.epoch+1, nil, 0, false
-	p.deposits, p.deposited = nil, nil
+	p.deposits, p.deposited, p.redeemed = nil, nil, nil
 	p.returnDeposits()
+	if on := p.spell(); slices.ContainsFunc(p.m.out.list, func(l *outLane) bool { return l.former == p && l.held.Runs > 0 }) {
+		p.m.env.After(orphanWait, func() {
+			if on.current() {
+				p.depositAgain()
+			}
+		})
+	}
 	if p.askAboutOrphans(); p.reclaiming {
 		p.askForDeposits()
 	}
@@ -373,7 +382,7 @@ func (p *peer) Record(record []byte) error {
 	case kindDeposit:
 		p.receiveDeposit(r, p.keepDeposit)
 	case kindReturned:
-		p.receiveDeposit(r, p.m.redeem)
+		p.receiveDeposit(r, p.redeem)
 	case kindReclaim:
 		ofPair(r, p.answerReclaim)
 	case kindAllReturned:

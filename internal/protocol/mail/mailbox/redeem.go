@@ -27,12 +27,21 @@ type backedUp struct {
 }
 
 // redeem takes a part under this host's present key. A replaced one may be a thief's.
-func (m *Mailbox) redeem(d deposit) {
+// Only false ones use up the peer's checks, since nobody sends a true one again. Each of those counts once.
+func (p *peer) redeem(d deposit) {
 	var signature keys.Signature
-	body := d.signed[copy(signature[:], d.signed):]
-	if m.env.Disk.Err() != nil || !m.env.Manifest().Suite.Verify(m.env.Signer.Public(), m.depositDigest(d, body), signature) {
+	m, body := p.m, d.signed[copy(signature[:], d.signed):]
+	if m.env.Disk.Err() != nil || p.redeemed[string(d.row())] || p.checks.Wait(m.env.Now(), checkGap, 2*checkBurst) > 0 {
 		return
 	}
+	if !m.env.Manifest().Suite.Verify(m.env.Signer.Public(), m.depositDigest(d, body), signature) {
+		p.checks.Spend(m.env.Now(), checkGap)
+		return
+	}
+	if p.redeemed == nil {
+		p.redeemed = map[string]bool{}
+	}
+	p.redeemed[string(d.row())] = true
 	var restored bool
 	if r := wire.NewReader(body); d.part == 0 {
 		restored = m.restoreLane(d.pair, r)

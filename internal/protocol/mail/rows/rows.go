@@ -31,7 +31,7 @@ const Dates core.Table = "mail-inbox-dates"
 // Orphans has the streams that the outbox has lost, and that a receiver's host has told it of.
 const Orphans core.Table = "mail-outbox-orphans"
 
-// Witnesses names the streams of the outbox that were open when their receiver moved.
+// Witnesses names the streams of the outbox that were open when their receiver moved, and how far its old host had each.
 const Witnesses core.Table = "mail-outbox-witnesses"
 
 // Retaken has the further lives of each run of the inbox that only those put in order.
