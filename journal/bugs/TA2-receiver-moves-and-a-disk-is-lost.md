@@ -35,10 +35,13 @@ With version 7's deposits, seed 4854 gave a message with no gap or mark for an e
 - The sender's disk was lost or restored before the move. `publish` refuses the first unless it is forced. Or the old host was out of reach from the move until the loss, or until the new host had given up.
 - The sender's host has a new key, or the sender has moved too, or the receiver has moved on from a host that is down.
 - A later message of the pair has left before the deposit comes, because the old host was silent for 3 s, or the restored disk lacked the manifest. Or one waits there from before another restart, or its agent has repeated only the start of a session.
+- Damage has taken every trace of it, and left a later one: [MV4](MV4-deposit-follows-a-later-message.md).
 - The list of waiting runs is over 2 MiB, or the old host's room for deposits is full.
 
 Two designs for the first case were weighed, and neither was built. The old host could hand its copies on, marked as unproved. But a stolen former host could then put words in a sender's mouth, for every program that does not know the mark.
 Or a counterfoil could cover a hash of the payloads. That is safe and is left to try. It hashes every message on both hosts, and changes the stored rows. Eight more bytes in each run have broken two limits on cost before.
+It must cover each run's date and place too, or the old host could revive or reorder it. That is some 30 bytes on every written run, with no fault in sight, so it needs timing at full size.
+Taking the payloads back unproved while that host is still the receiver's was weighed too. It could forge them then in any case. But the forgery would outlast the move that is meant to end its say.
 
 If the old host is silent for 3 s, that gap can come behind a later message, which has `after_start`.
 

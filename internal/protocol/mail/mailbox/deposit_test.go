@@ -279,3 +279,20 @@ func TestDepositThatIsLostWithItsChannelIsMadeAgain(t *testing.T) {
 		k.wantTexts(t, "open")
 	}
 }
+
+// Damage takes every trace of the first message, so the outbox is no beginning of the deposit.
+func TestDepositPutsNothingBehindALaterMessageOfItsLife(t *testing.T) {
+	for _, consumed := range []bool{false, true} {
+		mesh, a, c, k := depositAtC(t, long, "open", "close")
+		c.Crash()
+		if loseRow(a, rows.Out.Runs, 0, rows.Out.List, rows.Out.Streams); consumed {
+			k.host.Start()
+			k.pollFor(mesh, 10*time.Second)
+		}
+		c.Start()
+		mesh.Run(2 * time.Second)
+		k.host.Start()
+		k.pollFor(mesh, 30*time.Second)
+		k.wantTexts(t, "close")
+	}
+}

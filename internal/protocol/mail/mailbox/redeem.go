@@ -78,7 +78,7 @@ func (m *Mailbox) restoreLane(agents pair, r *wire.Reader) bool {
 	for _, e := range b.entries {
 		tags = append(tags, mark.LifeTags(e.Life)...)
 	}
-	if !fits || !m.lives.Adopt(b.earlier, tags) {
+	if !fits || lane.hasPassed(&b) || !m.lives.Adopt(b.earlier, tags) {
 		return false
 	}
 	m.lives.Use()
@@ -120,6 +120,18 @@ func (m *Mailbox) runsAfter(lane *outLane, b *backup) (later []*outRun, fits boo
 		later = append(later, r)
 	}
 	return later, true
+}
+
+// hasPassed reports whether the backup's own lives have left a later message in the lane. An old disk has none, but a damaged one may.
+func (l *outLane) hasPassed(b *backup) bool {
+	isLater := func(life, place uint64) bool {
+		tag, _ := mark.LifeTag(life)
+		return place > b.entries[0].Place && slices.Contains(b.earlier, tag)
+	}
+	return slices.ContainsFunc(l.streams, func(s *outStream) bool {
+		return slices.ContainsFunc(s.runs, func(r *outRun) bool { return isLater(r.life, r.place) }) ||
+			slices.ContainsFunc(s.outcomes, func(o outcome) bool { return o.state == Consumed && isLater(s.life, o.place) })
+	})
 }
 
 // runs returns the unfinished ones, by place.
