@@ -102,24 +102,34 @@ func (a *Agent) Abstain(ctx context.Context, m *Motion) (*VoteReply, error) {
 }
 
 func (a *Agent) vote(ctx context.Context, vote *qmeshv1.VoteRequest) (*VoteReply, error) {
-	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Vote{Vote: vote}})
+	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Vote{Vote: vote}}, nil)
 	return reply.GetVote(), err
 }
 
 // Propose puts a motion to an authority, waits for its turn, and returns when its round has opened.
 // After ErrUncertain, do not propose the same id while its round could still be saved. Decide sees to that.
 func (a *Agent) Propose(ctx context.Context, p *Proposal) (*Opening, error) {
-	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: p}, KeepWaiting: true})
+	return a.propose(ctx, p, new(firstTry))
+}
+
+// firstTry is where and when a proposal was first written.
+type firstTry struct {
+	session *session
+	at      time.Time
+}
+
+func (a *Agent) propose(ctx context.Context, p *Proposal, first *firstTry) (*Opening, error) {
+	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: p}, KeepWaiting: true}, first)
 	return reply.GetPropose(), err
 }
 
 // once makes a call that takes effect at most once. It tries again only while the host is sure
 // not to have acted: a restarted host has forgotten what it did, and could only answer wrongly.
-func (a *Agent) once(ctx context.Context, request *qmeshv1.Call) (*qmeshv1.Reply, error) {
+func (a *Agent) once(ctx context.Context, request *qmeshv1.Call, first *firstTry) (*qmeshv1.Reply, error) {
 	var reply *qmeshv1.Reply
 	var unanswered error
 	err := a.conn.retry(ctx, func() error {
-		c, err := a.start(ctx, &qmeshv1.Call{Request: request.GetRequest(), KeepWaiting: request.GetKeepWaiting()}, 1)
+		c, err := a.start(ctx, &qmeshv1.Call{Request: request.GetRequest(), KeepWaiting: request.GetKeepWaiting()}, 1, first)
 		if err != nil {
 			return err
 		}
@@ -137,7 +147,8 @@ func (a *Agent) once(ctx context.Context, request *qmeshv1.Call) (*qmeshv1.Reply
 	return reply, err
 }
 
-func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int) (call, error) {
+// start needs first only for a proposal.
+func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int, first *firstTry) (call, error) {
 	if err := ctx.Err(); err != nil {
 		return call{}, err
 	}
@@ -148,6 +159,11 @@ func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int) (c
 	request.Credential = a.credential
 	if request.GetPropose() != nil {
 		request.WrittenMs = s.hostTime()
+		if first.session == nil {
+			*first = firstTry{s, time.Now()}
+		} else if first.session != s {
+			request.FirstTriedAgoMs = uint64(max(1, time.Since(first.at).Milliseconds()))
+		}
 		if deadline, set := ctx.Deadline(); set {
 			request.GiveUpMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 		}

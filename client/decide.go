@@ -70,6 +70,7 @@ func (a *Agent) decide(ctx context.Context, p *Proposal) (*Result, error) {
 		return nil, err
 	}
 	var failure error
+	var first firstTry
 	connection, lastRound := a.conn.lastSession(), uint64(0)
 	for {
 		// A host that was away may have lost its disk, and with it the order of its proposals.
@@ -78,7 +79,7 @@ func (a *Agent) decide(ctx context.Context, p *Proposal) (*Result, error) {
 				return nil, errors.Join(err, failure)
 			}
 		}
-		t, err := a.attempt(ctx, p)
+		t, err := a.attempt(ctx, p, &first)
 		if connect.CodeOf(err) == connect.CodeAborted {
 			err = fmt.Errorf("%w: %w", ErrOvertaken, err)
 		}
@@ -159,12 +160,12 @@ type attempt struct {
 	failure error
 }
 
-func (a *Agent) attempt(ctx context.Context, p *Proposal) (*attempt, error) {
+func (a *Agent) attempt(ctx context.Context, p *Proposal, first *firstTry) (*attempt, error) {
 	before, err := a.Describe(ctx)
 	if err != nil {
 		return nil, err
 	}
-	opening, err := a.Propose(ctx, p)
+	opening, err := a.propose(ctx, p, first)
 	if err == nil {
 		t := &attempt{Proposal: p, agent: a, first: opening.GetSlot(), last: opening.GetSlot(), round: opening.GetSlot(), repeated: opening.GetRepeated()}
 		// A repeated id is answered with its earlier round, whose event may be gone.

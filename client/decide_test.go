@@ -40,6 +40,8 @@ type scriptedHost struct {
 	script           []answer
 	proposals, votes atomic.Int32
 	rereads          atomic.Int32
+	// aged counts the proposals that say when they were first tried.
+	aged atomic.Int32
 	// blanks is how many follows first get a reply that holds nothing.
 	blanks  atomic.Int32
 	results chan *client.Result
@@ -97,6 +99,9 @@ func (h *scriptedHost) Session(_ context.Context, stream *connect.BidiStream[qme
 					replies = append(replies, &qmeshv1.Reply{Id: follow})
 				}
 			case call.GetPropose() != nil:
+				if call.GetFirstTriedAgoMs() != 0 {
+					h.aged.Add(1)
+				}
 				line := h.script[min(int(h.proposals.Add(1)), len(h.script))-1]
 				h.mu.Lock()
 				h.last = line
@@ -232,6 +237,15 @@ func TestDecideDoesNotCallAnIDOvertakenThatAnotherTryHasSaved(t *testing.T) {
 	_, agent := startScripted(t, crash, answer{slot: 6, results: []*client.Result{saved}, repeated: true})
 	if result, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"}); result.GetSlot() != 6 {
 		t.Errorf("Decide returned %v, %v", result, err)
+	}
+}
+
+func TestOnlyARetryOnANewConnectionSaysWhenItWasFirstTried(t *testing.T) {
+	for want, first := range []answer{opens(5, in(5, client.Failed, "m")), {present: 5}} {
+		host, agent := startScripted(t, first, opens(8, in(8, client.Saved, "m")))
+		if _, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"}); err != nil || int(host.aged.Load()) != want {
+			t.Errorf("%d tries said so, want %d: %v", host.aged.Load(), want, err)
+		}
 	}
 }
 

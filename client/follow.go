@@ -101,7 +101,7 @@ func (f *follower) receive(ctx context.Context) (*Events, error) {
 		interest := &Interest{}
 		proto.Merge(interest, f.interest)
 		interest.Cursor = f.cursor
-		c, err := f.agent.start(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Follow{Follow: interest}}, maxUnread)
+		c, err := f.agent.start(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Follow{Follow: interest}}, maxUnread, nil)
 		if err != nil {
 			return nil, err
 		}

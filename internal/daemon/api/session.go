@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -269,6 +270,7 @@ func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Cal
 	now := n.Env.Now()
 	p.agent, p.Patient, p.made = who.agent, call.GetKeepWaiting(), madeBy(call.GetWrittenMs(), now)
 	age := mailbox.Since(call.GetWrittenMs(), now)
+	p.FirstTriedAgo = time.Duration(min(call.GetFirstTriedAgoMs(), math.MaxUint32)) * time.Millisecond
 	if wait := call.GetGiveUpMs(); wait > 0 {
 		p.Until = max(now-age+time.Duration(wait)*time.Millisecond, 1)
 	}

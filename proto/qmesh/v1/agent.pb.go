@@ -1310,9 +1310,11 @@ type Call struct {
 	GiveUpMs uint32 `protobuf:"varint,8,opt,name=give_up_ms,json=giveUpMs,proto3" json:"give_up_ms,omitempty"`
 	// When a proposal was written: a `clock_ms` of this session, plus the time since that came. With 0, it is when the host
 	// reads it, which a pause of the host puts off.
-	WrittenMs     uint64 `protobuf:"varint,9,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WrittenMs uint64 `protobuf:"varint,9,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`
+	// For a proposal that was first written on an earlier connection: how long ago. A host that has lost its place gives it one by that.
+	FirstTriedAgoMs uint64 `protobuf:"varint,10,opt,name=first_tried_ago_ms,json=firstTriedAgoMs,proto3" json:"first_tried_ago_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -1419,6 +1421,13 @@ func (x *Call) GetGiveUpMs() uint32 {
 func (x *Call) GetWrittenMs() uint64 {
 	if x != nil {
 		return x.WrittenMs
+	}
+	return 0
+}
+
+func (x *Call) GetFirstTriedAgoMs() uint64 {
+	if x != nil {
+		return x.FirstTriedAgoMs
 	}
 	return 0
 }
@@ -1787,7 +1796,7 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tH\x00R\x04hostB\x06\n" +
 	"\x04what\"-\n" +
 	"\x05Calls\x12$\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\xd1\x02\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\xfe\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1801,7 +1810,9 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"give_up_ms\x18\b \x01(\rR\bgiveUpMs\x12\x1d\n" +
 	"\n" +
-	"written_ms\x18\t \x01(\x04R\twrittenMsB\t\n" +
+	"written_ms\x18\t \x01(\x04R\twrittenMs\x12+\n" +
+	"\x12first_tried_ago_ms\x18\n" +
+	" \x01(\x04R\x0ffirstTriedAgoMsB\t\n" +
 	"\arequest\"O\n" +
 	"\aReplies\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.qmesh.v1.ReplyR\areplies\x12\x19\n" +

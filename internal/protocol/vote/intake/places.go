@@ -109,15 +109,19 @@ func (q *queue) find(agent manifest.AgentID, id string) *place {
 	return nil
 }
 
-// placeOf returns the place that a proposal's id has, or a new one behind all others.
+// placeOf returns the place that a proposal's id has, or a new one behind all that came before its first try.
 func (q *queue) placeOf(p *Proposal) *place {
 	e := q.find(p.Agent, p.Question.ID)
 	if t := q.traceOf(p.Agent, p.Question.ID); e == nil && t != nil {
 		e = q.placeAt(entry{q.authority, p.Agent, t.arrival, p.Question.ID, false})
 	} else if e == nil {
 		// The date puts it behind places that other hosts have yet to tell of.
-		q.arrivals = max(q.arrivals+1, uint64(max(0, q.env.Wall().UnixNano())))
-		e = q.placeAt(entry{q.authority, p.Agent, q.arrivals, p.Question.ID, false})
+		now := q.env.Wall().UnixNano()
+		arrival := max(q.arrivals+1, uint64(max(0, now)))
+		if int64(arrival) == now { // A clock that has gone back tells nothing of the past.
+			arrival = uint64(max(1, now-int64(p.FirstTriedAgo)))
+		}
+		e = q.placeAt(entry{q.authority, p.Agent, arrival, p.Question.ID, false})
 		q.copySoon(q.entryOf(e))
 	}
 	e.urgent = p.Urgent

@@ -76,6 +76,23 @@ func TestPassedProposalIsRefusedAtItsAgentsNextHost(t *testing.T) {
 	}
 }
 
+func TestRetriesThatSayTheirAgeKeepTheirOrderThoughNoPlaceIsLeft(t *testing.T) {
+	tooltest.Slow(t)
+	o := newOrdering(t)
+	retry := func(number int) *intake.Proposal {
+		p := queued(0, fmt.Sprint(number))
+		p.FirstTriedAgo = time.Duration(10-number) * time.Second
+		return p
+	}
+	o.give(retry(3), retry(4), retry(2))
+	o.wantSaved([]string{"2", "3", "4"})
+	late := retry(1)
+	late.FirstTriedAgo += 16 * time.Second
+	answers := o.give(late)
+	o.wantSaved(nil, "1")
+	o.wantPassed(answers...)
+}
+
 func TestOrderOutlastsTheLossOfEveryDiskInTurn(t *testing.T) {
 	tooltest.Slow(t)
 	o := newOrdering(t)
