@@ -1272,6 +1272,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LW5](LW5-sound-close-is-called-a-trip.md) | A sound close was called a trip by protection | fixed |
 | [MV2](MV2-gap-vouches-for-an-old-message.md) | "open" followed "close" after a receiver had moved away and back | fixed |
 | [MV4](MV4-deposit-follows-a-later-message.md) | After damage, a deposit put a message behind a later one | fixed |
+| [MV5](MV5-deposit-passes-a-skipped-message.md) | A deposited message passed a skipped one, with no mark | fixed |
 | [MV3](MV3-message-asked-for-again-goes-last.md) | A message that had lost its place came behind a later one | fixed |
 | [OP1](OP1-order-is-forgotten-beyond-its-copies.md) | The order of proposals is forgotten where no copy of it is left | partly fixed |
 | [OP2](OP2-order-of-named-slots-is-lost-with-a-disk.md) | The order of named slots was lost with a disk | fixed |

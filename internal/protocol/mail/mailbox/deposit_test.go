@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -295,4 +296,21 @@ func TestDepositPutsNothingBehindALaterMessageOfItsLife(t *testing.T) {
 		k.pollFor(mesh, 30*time.Second)
 		k.wantTexts(t, "close")
 	}
+}
+
+// On the new disk the agent goes on in its second session, and skips "two".
+func TestDepositMarksWhatFollowsAMessageThatTheOutboxHasSkipped(t *testing.T) {
+	mesh, a, c, k := depositAtC(t, long, "one", "two", "three")
+	c.Crash()
+	restart(a, sim.NewDisk())
+	a.Do(func(n *node.Node) {
+		_, _, err := n.Mailbox.Send(mailbox.Batch{Stream: toHere(2), First: 2, Skip: 1, Payloads: tooltest.Must(mailbox.Pack([][]byte{[]byte("four")})), Expiry: long})
+		tooltest.Must(0, err)
+	})
+	c.Start()
+	mesh.Run(2 * time.Second)
+	restart(a, nil)
+	k.host.Start()
+	k.pollFor(mesh, 30*time.Second)
+	k.wantMarks(t, "^~one", "^~three", "gap?", "^~four")
 }

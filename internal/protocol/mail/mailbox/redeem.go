@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -99,11 +100,43 @@ func (m *Mailbox) acceptedOf(key Stream) uint64 {
 
 // dropKnown leaves what lies beyond the numbers that the outbox has taken.
 func (m *Mailbox) dropKnown(b *backup) {
+	m.markPassed(b)
 	b.streams = slices.DeleteFunc(b.streams, func(s backedUp) bool { return s.Accepted <= m.acceptedOf(s.Stream) })
 	b.entries = slices.DeleteFunc(b.entries, func(e rows.Entry) bool { return e.Last <= m.acceptedOf(Stream(e.Stream)) })
 	// The outbox may have finished a stream and forgotten it, once all of that had expired.
 	if !slices.ContainsFunc(b.entries, func(e rows.Entry) bool { return m.env.Until(e.Date) > 0 }) {
 		b.entries = nil
+	}
+}
+
+// markPassed marks the entries that stand behind a message or a gap whose number another life has taken since. That one now comes later.
+func (m *Mailbox) markPassed(b *backup) {
+	from := uint64(math.MaxUint64)
+	note := func(key Stream, first, place uint64) {
+		s := m.out.streams[key]
+		if s == nil || first > s.accepted || first <= s.consumed.Sequence {
+			return
+		}
+		life := s.life
+		if runs := s.overlapping(first, first); len(runs) > 0 {
+			life = runs[0].life
+		}
+		if tag, _ := mark.LifeTag(life); !s.knows(first, first) || !slices.Contains(b.earlier, tag) {
+			from = min(from, place)
+		}
+	}
+	for _, s := range b.streams {
+		for _, o := range s.Outcomes {
+			if !o.Consumed {
+				note(s.Stream, o.First, o.Place)
+			}
+		}
+	}
+	for _, e := range b.entries {
+		note(Stream(e.Stream), e.First, e.Place)
+	}
+	for i := range b.entries {
+		b.entries[i].Flags |= bit(b.entries[i].Place > from, rows.AfterLoss)
 	}
 }
 
