@@ -3,7 +3,6 @@ package console_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"regexp"
 	"slices"
@@ -27,13 +26,7 @@ const markup = `<img src=x onerror=alert(1)>`
 // startWithConsole starts a mesh's first host with a console, and returns its address and credential.
 func startWithConsole(t testing.TB, mesh *hosttest.Mesh) (address, viewer string) {
 	address = consoleAddress()
-	viewer = startWithConsoleAt(t, mesh, address)
-	// The console's port opens beside the API's, and may be later.
-	hosttest.Eventually(t, "the console's port", func() bool {
-		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
-		return err == nil && conn.Close() == nil
-	})
-	return address, viewer
+	return address, startWithConsoleAt(t, mesh, address)
 }
 
 func consoleAddress() string { return fmt.Sprintf("127.%d.%d.1:7380", 1+rand.N(250), rand.N(250)) }

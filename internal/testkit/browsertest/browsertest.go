@@ -29,12 +29,44 @@ type Page struct {
 
 // Open opens url, and skips the test if there is no Chromium. The test fails if the page's script
 // throws, or if the page asks for anything outside url's folder.
+// It waits out a closed port: a host opens its console's last, and anew with each incarnation.
 func Open(t testing.TB, url string) *Page {
 	t.Helper()
 	browser := start(t)
-	page := &Page{browser.MustPage(), t}
-	page.MustSetViewport(1440, 860, 1, false)
 	home := url[:strings.LastIndexByte(strings.Split(url, "#")[0], '/')+1]
+	for {
+		page := &Page{browser.MustPage(), t}
+		page.MustSetViewport(1440, 860, 1, false)
+		reportFaults := page.watch(home)
+		unanswered := page.load(url, home)
+		if unanswered == "" {
+			t.Cleanup(reportFaults)
+			return page
+		}
+		t.Log("no answer yet:", unanswered)
+		page.MustClose()
+		time.Sleep(500 * time.Millisecond) // The browser's lifetime ends this loop.
+	}
+}
+
+var closedPort = regexp.MustCompile(`ERR_(CONNECTION_(REFUSED|RESET|CLOSED)|EMPTY_RESPONSE)`)
+
+// load says what got no answer at all, of the page and of its scripts and styles in home. An HTTP error is an answer.
+func (p *Page) load(url, home string) (unanswered string) {
+	p.t.Helper()
+	if err := p.Navigate(url); err != nil {
+		if !closedPort.MatchString(err.Error()) {
+			p.t.Fatal(err)
+		}
+		return err.Error()
+	}
+	return p.MustWaitLoad().MustEval(`(home) => performance.getEntriesByType("resource")
+		.filter((e) => ["script", "link"].includes(e.initiatorType) && home.startsWith("http") && e.name.startsWith(home) && e.responseStatus === 0)
+		.map((e) => e.name).join(" ")`, home).Str()
+}
+
+// watch notes what the page does wrong from now on, and returns the function that fails the test for it.
+func (p *Page) watch(home string) (report func()) {
 	var mu sync.Mutex
 	var faults []string
 	fault := func(text string) {
@@ -42,7 +74,7 @@ func Open(t testing.TB, url string) *Page {
 		defer mu.Unlock()
 		faults = append(faults, text)
 	}
-	go page.EachEvent(
+	go p.EachEvent(
 		func(e *proto.RuntimeExceptionThrown) {
 			fault("the script threw: " + e.ExceptionDetails.Exception.Description)
 		},
@@ -57,15 +89,13 @@ func Open(t testing.TB, url string) *Page {
 			}
 		},
 	)()
-	t.Cleanup(func() {
+	return func() {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, text := range faults {
-			t.Error(text)
+			p.t.Error(text)
 		}
-	})
-	page.MustNavigate(url).MustWaitLoad()
-	return page
+	}
 }
 
 // lifetime is how long a browser may run. It only detects a hang.
