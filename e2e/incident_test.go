@@ -234,7 +234,12 @@ func TestIncidentReadsTheArchivesOfEarlierReleases(t *testing.T) {
 		r := unpackRelease(t, name)
 		report := func(host string) string {
 			p := harness.Qmesh(t, "incident", host, "--since", "2020-01-01", "--archive", r.dir+"/archive", "--network", r.Network, "--out", t.TempDir()+"/out")
-			return regexp.MustCompile(`Of .*`).FindString(p.Want(1, "the archive ends earlier", "may lack proofs"))
+			said := p.Want(1, "the archive ends earlier")
+			// Since the sixth release an archive notes whom its host heard, which was all. That host is a, so it is no witness on itself.
+			if whole := host != "a" && (name == "sixth-release" || name == "seventh-release"); strings.Contains(said, "may lack proofs") == whole {
+				t.Errorf("of %s it says:\n%s", host, said)
+			}
+			return regexp.MustCompile(`Of .*`).FindString(said)
 		}
 		if said := report("g"); !strings.Contains(said, "alarms: 1.") {
 			t.Errorf("of the culprit it says %q", said)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -35,6 +36,8 @@ type release struct {
 	Credentials   map[string]string
 	Pruned, Saved []releasedRound
 	Locked        releasedRound
+	// Waiting has the ids that agent a had proposed to "side", and that had no round yet. Releases store them since the seventh.
+	Waiting []string
 }
 
 type releasedRound struct {
@@ -78,7 +81,7 @@ var honestReleasedHosts = strings.Fields("a b c d e f")
 // eachRelease runs a test for each folder of testdata that holds a network.
 func eachRelease(t *testing.T, test func(t *testing.T, name string)) {
 	t.Parallel()
-	for _, name := range []string{"first-release", "second-release", "third-release", "fourth-release", "fifth-release"} {
+	for _, name := range []string{"first-release", "second-release", "third-release", "fourth-release", "fifth-release", "sixth-release", "seventh-release"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, name)
@@ -125,6 +128,7 @@ func runAgain(t *testing.T, release string) {
 			u.wantHistory()
 			u.wantEverywhere(releasedRound.keepsItsVerdict, u.Locked)
 			u.wantRoundsInTheNewTerm()
+			u.wantWaitingOvertaken()
 			u.wantOldFilesConfirmed()
 			u.wantMessagesOnce(pause < 24*time.Hour)
 			u.wantHistory()
@@ -228,6 +232,16 @@ func (u *upgraded) wantRoundsInTheNewTerm() {
 	}
 }
 
+// wantWaitingOvertaken is for after a new round of agent a. A host that had lost their places would save them, out of order.
+func (u *upgraded) wantWaitingOvertaken() {
+	for _, id := range u.Waiting {
+		result, err := u.agents["a"].Decide(hosttest.Context(u.t), &client.Proposal{Authority: "side", Id: id, Body: []byte("feeder 7"), Options: []string{"shed", "hold"}})
+		if !errors.Is(err, client.ErrOvertaken) {
+			u.t.Errorf("the proposal %q gets %v, %v", id, result, err)
+		}
+	}
+}
+
 // wantOldFilesConfirmed checks the release's archive as someone would who trusts the newest manifest.
 func (u *upgraded) wantOldFilesConfirmed() {
 	export := u.qmesh("a", "export").Want(0)
@@ -287,6 +301,12 @@ func TestClientsOfTheFourthReleaseGoOnWhereTheyWere(t *testing.T) { resumeClient
 
 func TestClientsOfTheFifthReleaseGoOnWhereTheyWere(t *testing.T) { resumeClients(t, "fifth-release") }
 
+func TestClientsOfTheSixthReleaseGoOnWhereTheyWere(t *testing.T) { resumeClients(t, "sixth-release") }
+
+func TestClientsOfTheSeventhReleaseGoOnWhereTheyWere(t *testing.T) {
+	resumeClients(t, "seventh-release")
+}
+
 func resumeClients(t *testing.T, release string) {
 	t.Parallel()
 	stopped := unpackRelease(t, release).Stopped
@@ -325,7 +345,7 @@ func resumeClients(t *testing.T, release string) {
 	}.Serve(device))
 	defer func() { must(t, unplug()) }()
 	path := filepath.Join(u.dir, "gateway", "gateway.toml")
-	settings := regexp.MustCompile(`unix:[^"]*`).ReplaceAllLiteral(tooltest.Must(os.ReadFile(path)), []byte("unix:"+u.mesh.Socket("f")))
+	settings := regexp.MustCompile(`unix:[^"']*`).ReplaceAllLiteral(tooltest.Must(os.ReadFile(path)), []byte("unix:"+u.mesh.Socket("f")))
 	must(t, os.WriteFile(path, regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllLiteral(settings, []byte(device)), 0o600))
 	harness.Start(t, nil, harness.Build(t, "cmd/qmesh-gateway"), "convert", "--in-place", path).Want(0)
 	harness.Start(t, nil, harness.Build(t, "cmd/qmesh-gateway"), "run", path).Await("ready")

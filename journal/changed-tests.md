@@ -688,3 +688,5 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `TestLivingProgramLosesAtMostOneTryToANewerOne` | A batch with no session, on a new connection that a newer one has passed, must be sent back, and is then taken on that connection | The old demand was [WR2](bugs/WR2-same-text-passes-for-a-repeat.md): the host cannot tell that batch from a dead program's. So it is stricter on order, and weaker on tries in two of its eight variants. No second reader has checked this row |
 | The second expected failure of [PS3](bugs/PS3-message-sent-again-gets-a-gap.md) | It puts an image back, in place of a new disk | The old story gets no `queued` now, and is an ordinary test: `TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks` |
 | The tests of [UA10](bugs/UA10-late-old-host-makes-a-false-gap.md), and its expected failure | The sender's host loses its disk, where it only restarted | Harder. With its disk it now remembers the session, so they would pass whatever the old host did. The old story is an ordinary test |
+| The console's tests, again | `browsertest.Open` waits out a closed port for all of them, in place of the wait that most had | As strict: an HTTP error is not tried again, and the page that loads is judged as before. Only the faults of a page whose script got no answer are dropped. No second reader has checked this row |
+| The tests of earlier releases | They also open networks of d3151040 and 90591010, so a store of version 6 is opened again. The second has stored format 6, and two proposals that wait | Stricter. `incident` must still say "may lack proofs" of the five older archives. Of these two, which note whom their host heard, it must say so only in a report on that host. No second reader has checked this row |
