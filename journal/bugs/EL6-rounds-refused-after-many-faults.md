@@ -20,4 +20,4 @@ At d3151040, seed 730130598 was refused like the second, in one of 40,000 schedu
 
 Version 7 had two more in 40,000 schedules, which were not traced. In seed 40028346 a voter with a new disk was still catching up after 8 s, in an electorate of two. In 40033240, six manifests and a blackout came within 5 s, and the electorate was still handing over 6 s later.
 
-**Tests.** `TestPrunedIDThatOneHostNamesCastsNoDoubtOnOthers`. Changes to the simulator have turned all four seeds aside, so no test shows what is left.
+**Tests.** `TestPrunedIDThatOneHostNamesCastsNoDoubtOnOthers`. `TestPrunedIDThatOneHostNamesCastsNoDoubtOnOthersAfterARestart` is the expected failure of the doubt that a restart widens. The seeds that were not traced have none, since changes to the simulator have turned them aside.

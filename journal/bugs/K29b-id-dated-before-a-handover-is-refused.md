@@ -8,5 +8,5 @@ Found by a model-run check of the clients' record, on real hosts (EZ1).
 
 - **How it showed.** Two of 200 ids were refused, which were dated within a second of a change of voters.
 - **Cause.** By reading, a new term doubts each id that is dated before its start.
-- **Why it is open.** It stood as a limit in [K29](K29-id-with-no-date-waits.md), whose two runs are about ids with no date. No fix was tried, and it has not been run on version 8.
-- **Test.** None. No small case shows it.
+- **Why it is open.** It stood as a limit in [K29](K29-id-with-no-date-waits.md), whose two runs are about ids with no date. No fix was tried.
+- **Test.** `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id. After the handover an old voter dies and the new one restarts, and a minute later the id is still refused. Whether the two on real hosts had that cause is not known. With only one of those faults, no small case showed it.

@@ -35,3 +35,5 @@ Other seeds lose more on four cores. 8e88a440 saved all 48 with each of these. O
 The cores are still full in an attack's first two or three periods, and late replies on seeds 2, 3 and 7 still have 4 to 10 rounds refused.
 
 **Tests.** `TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot` and `TestLateRepliesOnFourCoresCostNoOwedRoundAndNoSlot` were expected failures, and pass. The first has little to spare: one build in between had a round refused with seed 5.
+
+What is left has no expected failure. It has shown only with 118 simulated hosts, which is too dear for a quick test, and the seeds that lose a round change with the build.

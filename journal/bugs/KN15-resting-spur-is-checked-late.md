@@ -8,4 +8,4 @@ Found by a model-run reading of the journal and the code, in [declared lines](..
 
 - **How it shows.** A resting spur is checked only as its heartbeat comes, which took up to 69 s. And a host's flooded answers to searches pass a fence at 512 bytes a second, while colluders can make it answer 8 KiB. That second half has never been run.
 - **Where to look.** `audit/witness` with `pace.RestPeriod`, and the fence's gate for answers in `mesh/relay`.
-- **Test.** No expected failure yet. `TestFalsifiedLogOfAHostOnARestingSpurComesOutWithinItsStatedTime` plays the first half, and allows the minute. The second has no test.
+- **Test.** `TestFalsifiedLogOfAHostOnARestingSpurComesOutWithinTenSeconds` is the expected failure of the first half, and `TestFalsifiedLogOfAHostOnARestingSpurComesOutWithinItsStatedTime` holds it to the minute. The second has none: it needs a large mesh and colluders, and no run has shown it yet.

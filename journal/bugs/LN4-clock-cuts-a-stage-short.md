@@ -10,4 +10,4 @@ Found by the drawn nights, which join real desks and gateways.
 - **Cause.** The pause went by dates.
 - **Fix.** A leap of the desk's clock counts as no time, and the pause runs from when the desk saw the close.
 - **Test.** `TestNoWrongClockCutsThePauseBetweenTwoStagesShort`.
-- **Cost and notes.** A leap of up to 6 s still shortens it by as much. No test shows that.
+- **Cost and notes.** A leap of up to 6 s still shortens it by as much. `TestSmallLeapOfTheClockCutsNoPauseShort` is its expected failure.

@@ -55,3 +55,22 @@ func TestOrderIsSavedBesideVotersThatKeepAStepWhichTheDeskHasDroppedAsDatedAhead
 		t.Error(why)
 	}
 }
+
+func TestSmallLeapOfTheClockCutsNoPauseShort(t *testing.T) {
+	tooltest.ExpectFailure(t, "LN4", "0 MW are off")
+	leapInAPause(t, 4*time.Second)
+}
+
+func TestLargeLeapOfTheClockCutsNoPauseShort(t *testing.T) { leapInAPause(t, 8*time.Second) }
+
+func leapInAPause(t *testing.T, leap time.Duration) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 20, 0)
+	w.run(time.Minute)
+	w.order(0, 0, 0)
+	w.run(time.Second)
+	w.now = w.now.Add(leap)
+	w.run(27*time.Second, w.within(10, 10))
+	w.run(10 * time.Second)
+	w.wantOff("")
+}

@@ -79,6 +79,10 @@ func TestFalsifiedLogOfAnIdleHostOnAThinSpurComesOutWithItsFirstMessage(t *testi
 
 func TestFalsifiedLogOfAHostOnARestingSpurComesOutWithinItsStatedTime(t *testing.T) {
 	tooltest.Slow(t)
+	falsifyOnARestingSpur(t, pace.RestPeriod+5*time.Second)
+}
+
+func falsifyOnARestingSpur(t *testing.T, limit time.Duration) {
 	for began := 20 * time.Second; began < 2*pace.RestPeriod; began += 9 * time.Second {
 		w := newSpurs(t)
 		for _, h := range w.Hosts {
@@ -87,8 +91,8 @@ func TestFalsifiedLogOfAHostOnARestingSpurComesOutWithinItsStatedTime(t *testing
 		w.Run(began - w.Now())
 		w.attack(1, "falsify-log", 1)
 		w.Hosts[0].Do(func(n *node.Node) { n.Env.Net.Send(core.Path{0, 1}, core.PortRelay, core.ClassAudit, nil) })
-		if !w.RunUntil(5*pace.RestPeriod, w.proved(1)) || w.Now()-began > pace.RestPeriod+5*time.Second {
-			t.Errorf("from %v it was free for %v", began, w.Now()-began)
+		if !w.RunUntil(5*pace.RestPeriod, w.proved(1)) || w.Now()-began > limit {
+			t.Fatalf("from %v it was free for %v", began, w.Now()-began)
 		}
 	}
 }

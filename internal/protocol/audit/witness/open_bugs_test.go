@@ -34,3 +34,9 @@ func wantProofOf(t *testing.T, attacks ...string) {
 		t.Error("it is not proved")
 	}
 }
+
+func TestFalsifiedLogOfAHostOnARestingSpurComesOutWithinTenSeconds(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KN15", "it was free for")
+	falsifyOnARestingSpur(t, 10*time.Second)
+}

@@ -21,6 +21,7 @@ func TestKnownIssuesOfRoundsAndTerms(t *testing.T) {
 		"XC2": roundOutlastsARotation, "K13": tallyOutlastsOldDisks, "K16": endorsedTallyHasItsWinner,
 		"K29": idIsSavedBesideADeadVoter, "K32": slotTakesARoundInItsTime, "K33": voterVotesOnInAWait, "K34": voterKnowsByTheDeadline,
 		"K35": roundPassesASilentRelay, "K36": hostIsInformedWhileMostAreDown, "K27": actingHostGetsItsSlot, "PS4": handoverLosesNoRound,
+		"K29b": datedIDIsSavedAfterAHandover,
 	} {
 		t.Run(bug+"-control", func(t *testing.T) {
 			if !story(t, false) {
@@ -189,6 +190,25 @@ func idIsSavedBesideADeadVoter(t *testing.T, fault bool) bool {
 	w.Run(time.Minute)
 	w.dated = !fault
 	return w.savesIn(0) != 0
+}
+
+// An old voter dies, and the new one restarts. The fault is that the id is dated before their handover.
+func datedIDIsSavedAfterAHandover(t *testing.T, fault bool) bool {
+	w := twoElectorates(t)
+	w.dated = true
+	w.want(round.Saved, w.propose(0), period, 0)
+	early := w.fresh("shed")
+	w.amend(0, func(a *manifest.Authority) {
+		a.Voters, a.Openers = []manifest.AgentID{0, 1, 2, 4}, []manifest.HostID{4}
+	})
+	w.Run(3 * period / 2)
+	w.Hosts[0].Crash()
+	w.restart(4, nil)
+	w.Run(time.Minute)
+	w.nextSlot()
+	opened, err := w.try(4, either(fault, early, w.fresh("shed")))
+	w.Run(period)
+	return err == nil && w.known(4, opened.Motion.Slot.Number).State == round.Saved
 }
 
 // The fault is that the voter's disk is new.
