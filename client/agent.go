@@ -109,23 +109,18 @@ func (a *Agent) vote(ctx context.Context, vote *qmeshv1.VoteRequest) (*VoteReply
 // Propose puts a motion to an authority, waits for its turn, and returns when its round has opened.
 // After ErrUncertain, do not propose the same id while its round could still be saved. Decide sees to that.
 func (a *Agent) Propose(ctx context.Context, p *Proposal) (*Opening, error) {
-	return a.propose(ctx, p, new(firstTry))
+	return a.propose(ctx, p, new(time.Time))
 }
 
-// firstTry is where and when a proposal was first written.
-type firstTry struct {
-	session *session
-	at      time.Time
-}
-
-func (a *Agent) propose(ctx context.Context, p *Proposal, first *firstTry) (*Opening, error) {
+// propose notes in first when the proposal was first written, unless that is set.
+func (a *Agent) propose(ctx context.Context, p *Proposal, first *time.Time) (*Opening, error) {
 	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: p}, KeepWaiting: true}, first)
 	return reply.GetPropose(), err
 }
 
 // once makes a call that takes effect at most once. It tries again only while the host is sure
 // not to have acted: a restarted host has forgotten what it did, and could only answer wrongly.
-func (a *Agent) once(ctx context.Context, request *qmeshv1.Call, first *firstTry) (*qmeshv1.Reply, error) {
+func (a *Agent) once(ctx context.Context, request *qmeshv1.Call, first *time.Time) (*qmeshv1.Reply, error) {
 	var reply *qmeshv1.Reply
 	var unanswered error
 	err := a.conn.retry(ctx, func() error {
@@ -148,7 +143,7 @@ func (a *Agent) once(ctx context.Context, request *qmeshv1.Call, first *firstTry
 }
 
 // start needs first only for a proposal.
-func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int, first *firstTry) (call, error) {
+func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int, first *time.Time) (call, error) {
 	if err := ctx.Err(); err != nil {
 		return call{}, err
 	}
@@ -159,10 +154,10 @@ func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int, fi
 	request.Credential = a.credential
 	if request.GetPropose() != nil {
 		request.WrittenMs = s.hostTime()
-		if first.session == nil {
-			*first = firstTry{s, time.Now()}
-		} else if first.session != s {
-			request.FirstTriedAgoMs = uint64(max(1, time.Since(first.at).Milliseconds()))
+		if first.IsZero() {
+			*first = time.Now()
+		} else {
+			request.FirstTriedAgoMs = uint64(max(1, time.Since(*first).Milliseconds()))
 		}
 		if deadline, set := ctx.Deadline(); set {
 			request.GiveUpMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))

@@ -70,7 +70,7 @@ func (a *Agent) decide(ctx context.Context, p *Proposal) (*Result, error) {
 		return nil, err
 	}
 	var failure error
-	var first firstTry
+	var first time.Time
 	connection, lastRound := a.conn.lastSession(), uint64(0)
 	for {
 		// A host that was away may have lost its disk, and with it the order of its proposals.
@@ -160,7 +160,7 @@ type attempt struct {
 	failure error
 }
 
-func (a *Agent) attempt(ctx context.Context, p *Proposal, first *firstTry) (*attempt, error) {
+func (a *Agent) attempt(ctx context.Context, p *Proposal, first *time.Time) (*attempt, error) {
 	before, err := a.Describe(ctx)
 	if err != nil {
 		return nil, err

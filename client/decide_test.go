@@ -240,11 +240,11 @@ func TestDecideDoesNotCallAnIDOvertakenThatAnotherTryHasSaved(t *testing.T) {
 	}
 }
 
-func TestOnlyARetryOnANewConnectionSaysWhenItWasFirstTried(t *testing.T) {
-	for want, first := range []answer{opens(5, in(5, client.Failed, "m")), {present: 5}} {
+func TestOnlyARetrySaysWhenItWasFirstTried(t *testing.T) {
+	for _, first := range []answer{opens(5, in(5, client.Failed, "m")), {present: 5}} {
 		host, agent := startScripted(t, first, opens(8, in(8, client.Saved, "m")))
-		if _, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"}); err != nil || int(host.aged.Load()) != want {
-			t.Errorf("%d tries said so, want %d: %v", host.aged.Load(), want, err)
+		if _, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"}); err != nil || host.aged.Load() != 1 {
+			t.Errorf("%d of two tries said so: %v", host.aged.Load(), err)
 		}
 	}
 }

@@ -1291,3 +1291,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WO1](WO1-switch-from-version-7-reorders-proposals.md) | The switch from version 7 saved waiting proposals out of order | partly fixed |
 | [WR1](WR1-decide-calls-a-saved-id-overtaken.md) | `Decide` called a saved id overtaken | fixed |
 | [WR2](WR2-same-text-passes-for-a-repeat.md) | A dead program's message followed its successor's, since the same text had once been sent back | fixed |
+| [WR2b](WR2b-tunnel-to-the-local-socket-reorders.md) | A tunnel to the local socket lets a dead program's message follow its successor's | open |

@@ -8,5 +8,6 @@ Found by a model-run test of voting, on real hosts, and as WR5 by a model-run ch
 - **Cause.** Only its signer offers a copy to a keeper that lacks it. A host that fetched places, or had them from version 7, signed none. A host that started under a new manifest asked only that one's keepers.
 - **Fix.** The agent's present host signs each place that it holds and has not signed, and that copy takes the place of the former host's. A start that does not resume also asks the keepers of the last four manifests, and the agent's former host.
 - **Tests.** `TestOrderOutlastsTheLossOfEveryDiskInTurn` and `TestOrderReachesAHostThatWasDownWhileItsAgentAndTheKeepersChanged`.
+- **The same, found by reading.** A host that got two manifests at once missed that its agent had been away between them: `TestOrderComesBackWithAnAgentThatWasAwayWhileItsHostWasCutOff`. And a new id that opened before the keepers had answered left them no word of what it passed. That one has no test.
 - **Cost.** A signature and a packet to each keeper for each unsaved id, once after a move or a lost disk. After a reboot, older ids also wait for a dead former keeper, as long as for a present one.
 - **What is left** is in [OP1](OP1-order-is-forgotten-beyond-its-copies.md). To search the whole chain would hold the loop for milliseconds for each manifest.

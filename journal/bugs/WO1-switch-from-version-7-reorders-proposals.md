@@ -8,8 +8,8 @@ Found by a model-run test of the upgrade, on real hosts.
 
 - **How it showed.** Five proposals of one agent, made in the last 1.3 s before the switch, were saved as 0, 3, 4, 1, 2.
 - **Cause.** It is [IC1](IC1-restart-reorders-waiting-proposals.md), in the released program: that drops its newest places as it leaves. The retries then got new ones, in the order of their connections.
-- **Fix.** A retry on a new connection says how long ago it was first written, and a host that has no place for it gives it that one. The same covers the retries of `Decide` when a disk is lost before any copy has left.
-- **Tests.** `TestRetriesThatSayTheirAgeKeepTheirOrderThoughNoPlaceIsLeft` and `TestOnlyARetryOnANewConnectionSaysWhenItWasFirstTried`. In three runs of the script, two saved all five in order, and one refused the second.
+- **Fix.** A retry says how long ago it was first written, and a host that has no place for it gives it that one. The same covers the retries of `Decide` when a disk is lost before any copy has left, and those that a starting host refused before it knew their caller.
+- **Tests.** `TestRetriesThatSayTheirAgeKeepTheirOrderThoughNoPlaceIsLeft` and `TestOnlyARetrySaysWhenItWasFirstTried`. In three runs of the script, two saved all five in order, and one refused the second.
 - **Cost.** One more field in a session's call. A retry that reconnects after a later one has opened is refused.
 - **What is left.** A program that does not say its age. The expected failure of [OP1](OP1-order-is-forgotten-beyond-its-copies.md) shows the same: a retry that looks new.
 - **Not built.** To open only one of an agent's unknown ids just after the switch. That would refuse new ones too, and a host cannot tell a start after version 7 from one after a move by hand.

@@ -40,3 +40,15 @@ func TestLivingProgramLosesAtMostOneTryToANewerOne(t *testing.T) {
 		}
 	}
 }
+
+func TestSendThatALocalTunnelHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
+	tooltest.ExpectFailure(t, "WR2b", "has followed its successor's")
+	all, began := successors{}, time.Now()
+	send := func(connected time.Time, text string) bool {
+		batch := &mailbox.Batch{Stream: mailbox.Stream{To: 1}, Payloads: tooltest.Must(mailbox.Pack([][]byte{[]byte(text)}))}
+		return all.admit(&connection{program: program{connected: connected}}, batch, 0)
+	}
+	if send(began, "close") && send(began.Add(-time.Second), "open") {
+		t.Error("a batch that may be a dead program's has followed its successor's")
+	}
+}

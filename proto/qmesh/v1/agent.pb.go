@@ -1311,7 +1311,7 @@ type Call struct {
 	// When a proposal was written: a `clock_ms` of this session, plus the time since that came. With 0, it is when the host
 	// reads it, which a pause of the host puts off.
 	WrittenMs uint64 `protobuf:"varint,9,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`
-	// For a proposal that was first written on an earlier connection: how long ago. A host that has lost its place gives it one by that.
+	// For a proposal that is tried again: how long ago it was first written. A host that has no place for it gives it one by that.
 	FirstTriedAgoMs uint64 `protobuf:"varint,10,opt,name=first_tried_ago_ms,json=firstTriedAgoMs,proto3" json:"first_tried_ago_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -62,7 +62,7 @@ type Proposal struct {
 	NotBefore time.Duration
 	// RoundTrip is how much longer its caller needs to propose again, for being far away.
 	RoundTrip time.Duration
-	// FirstTriedAgo, unless 0, is how long ago its caller first sent it, to a host that may have lost it.
+	// FirstTriedAgo, unless 0, is how long ago its caller first sent it, to a host that may have no place for it.
 	FirstTriedAgo time.Duration
 
 	queue *queue

@@ -55,7 +55,7 @@ func (in *Intake) followManifest() {
 			isHere := func(m *manifest.Manifest) bool { return m.Agents[agent].Host == env.Self }
 			switch {
 			case a.Retired || !isHere(m):
-			case last == nil && !founder, last != nil && int(agent) < len(last.Agents) && !isHere(last):
+			case last == nil && !founder, last != nil && int(agent) < len(last.Agents) && (!isHere(last) || in.wasAway(agent, last.Number)):
 				in.queueOf(id).recover(agent)
 			default:
 				in.noteWhole(id, agent)
@@ -65,6 +65,16 @@ func (in *Intake) followManifest() {
 			q.resendSoon()
 		}
 	}
+}
+
+// wasAway reports whether an agent may have been at another host under a manifest after a given one, which came together with the newest.
+func (in *Intake) wasAway(agent manifest.AgentID, since uint64) bool {
+	for number := since + 1; number < in.env.Manifest().Number; number++ {
+		if m, err := in.env.Chain.At(number); err != nil || number > since+lookBack || m.Agents[agent].Host != in.env.Self {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *queue) recover(agent manifest.AgentID) {
@@ -239,8 +249,8 @@ func (q *queue) adopt(c *copied) {
 	q.arrivals = max(q.arrivals, c.arrival)
 	if c.id == "" {
 		q.passAllBefore(c.agent, c.arrival)
-	} else {
-		q.placeAt(c.entry)
+	} else if q.placeAt(c.entry).passed && c.arrival < q.fronts[c.agent] { // What has passed it may have opened before it was told of.
+		q.vouchFor(entry{q.authority, c.agent, q.fronts[c.agent], "", false})
 	}
 	q.vouchFor(c.entry)
 	q.sync()

@@ -130,6 +130,26 @@ func TestOrderReachesAHostThatWasDownWhileItsAgentAndTheKeepersChanged(t *testin
 	o.wantPassed(o.ask("restore", false))
 }
 
+func TestOrderComesBackWithAnAgentThatWasAwayWhileItsHostWasCutOff(t *testing.T) {
+	tooltest.Slow(t)
+	o := newOrdering(t)
+	first := o.Chain.Latest()
+	o.Partition(0)
+	o.moveAgent(1)
+	o.passRestore()
+	o.Hosts[0], o.Hosts[1] = o.Hosts[1], o.Hosts[0]
+	chain := o.Hosts[1].Chain
+	draft := chain.Latest().Next(sim.Epoch.Add(o.Now()), "")
+	draft.Agents[0].Host, draft.Authorities[0].Openers = 0, first.Authorities[0].Openers
+	draft.SetTerms(chain.Latest())
+	chain = tooltest.Must(o.Sign(chain, draft, o.Hosts[1]))
+	o.Hosts[1].Install(chain)
+	o.Heal()
+	o.Hosts[0].Install(chain)
+	o.Run(30 * time.Second)
+	o.wantPassed(o.ask("restore", false))
+}
+
 // moveAgent moves the first agent by a manifest, and has the helpers call its next host.
 func (o *ordering) moveAgent(next manifest.HostID) {
 	last := o.Chain.Latest()
