@@ -1292,3 +1292,5 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WR1](WR1-decide-calls-a-saved-id-overtaken.md) | `Decide` called a saved id overtaken | fixed |
 | [WR2](WR2-same-text-passes-for-a-repeat.md) | A dead program's message followed its successor's, since the same text had once been sent back | fixed |
 | [WR2b](WR2b-tunnel-to-the-local-socket-reorders.md) | A tunnel to the local socket lets a dead program's message follow its successor's | open |
+| [WC1](WC1-id-is-saved-again-beside-a-restored-voter.md) | After a forced handover beside a restored voter, an id was saved twice | fixed |
+| [WC3](WC3-follower-is-not-told-of-stranded-slots.md) | A follower was never told of stranded slots, which may hold tallies | fixed |

@@ -258,7 +258,7 @@ func (f *Feed) tendLater() {
 	f.env.After(askAgainAfter, func() {
 		for who := range f.each {
 			for i := range who.cursor.places {
-				if p := &who.cursor.places[i]; who.attached && who.serves(p) && (p.use == left || f.env.Disk.Err() != nil || len(f.lacksPruned(p)) > 0) {
+				if p := &who.cursor.places[i]; who.attached && who.serves(p) && (p.use == left || f.env.Disk.Err() != nil || len(f.lacksPruned(p)) > 0 || len(f.lacksForsaken(p)) > 0) {
 					f.tend(who, p)
 				}
 			}

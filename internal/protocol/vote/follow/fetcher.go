@@ -46,6 +46,8 @@ type fetched struct {
 	outcomes         []round.Result
 	empty, unsettled interval.Set
 	retryAt          time.Duration
+	// forsaken holds the stranded slots in which a read has found no outcome, and no hope of one.
+	forsaken interval.Set
 	// doubted holds the slots that may have failed though they were called empty, as heard since the last read ended.
 	doubted interval.Set
 	wishes  wishes
@@ -112,6 +114,14 @@ func (f *fetcher) empty(id manifest.AuthorityID, slots interval.Span) bool {
 // asked reports whether a read has left some of the slots unsettled.
 func (f *fetcher) asked(id manifest.AuthorityID, slots interval.Span) bool {
 	return f.of(id).unsettled.Has(f.skipEmpty(id, slots.From))
+}
+
+// forsakes reports whether no outcome is left to be read in some stranded slots.
+func (f *fetcher) forsakes(id manifest.AuthorityID, slots interval.Span) bool {
+	if read := f.from(id, slots.From); len(read) > 0 && read[0].Slot < slots.Below {
+		return false
+	}
+	return !slices.ContainsFunc(interval.Set{slots}.Minus(f.of(id).forsaken), func(rest interval.Span) bool { return !f.empty(id, rest) })
 }
 
 // want has slots read, in their turn.
@@ -233,11 +243,16 @@ func (f *fetcher) read() {
 // keep notes what a read has found, and reports whether all its slots are over.
 func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bool) {
 	a := f.of(id)
-	var empty, unsettled interval.Set
+	var empty, unsettled, forsaken interval.Set
 	over = true
 	for _, r := range results {
 		switch slot := (interval.Span{From: r.Slot, Below: r.Slot + 1}); {
 		case r.Record != nil:
+			if a.forsaken.Has(r.Slot) {
+				a.forsaken = a.forsaken.Without(slot)
+			}
+		case r.Forsaken:
+			unsettled, forsaken = append(unsettled, slot), append(forsaken, slot)
 		case r.State == round.InProgress:
 			over = false
 		case r.State == history.Empty:
@@ -253,7 +268,8 @@ func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bo
 	if again := a.empty.Within(a.doubted...); len(again) > 0 { // They are read again once the present has been.
 		a.empty, a.unsettled, a.retryAt = a.empty.Minus(a.doubted), a.unsettled.With(again...), 0
 	}
-	a.doubted = nil
+	a.doubted, a.forsaken = nil, a.forsaken.With(forsaken...)
+	a.forsaken = a.forsaken[max(0, len(a.forsaken)-maxEmptyRuns):]
 	a.empty, a.unsettled = a.empty[max(0, len(a.empty)-maxEmptyRuns):], a.unsettled[max(0, len(a.unsettled)-maxEmptyRuns):]
 	f.keepOutcomes(id, results)
 	return over

@@ -28,6 +28,9 @@ func (f *Feed) gapAt(who *Follower, p place) error {
 	}
 	missed := f.passPruned(&p)
 	if len(missed) == 0 {
+		missed, why = f.passForsaken(&p), "they are stranded. The follower has every outcome that is left there, but others may be lost with their voters"
+	}
+	if len(missed) == 0 {
 		missed, why = f.passUnsettled(&p), "too few voters are up to say which of them held rounds, and the cursor is full"
 	}
 	if len(missed) == 0 {
@@ -125,8 +128,8 @@ func (f *Feed) owesPruned(p *place, gap span) bool {
 func (f *Feed) barren(p *place) barren {
 	log := f.rounds.History.Log(p.authority)
 	return func(gap span) bool {
-		// Pruning settles nothing for a follower that was owed one of those rounds.
-		if f.owesPruned(p, gap) {
+		// Pruning settles nothing for a follower that was owed one of those rounds, and no later term speaks for voters that are lost.
+		if f.owesPruned(p, gap) || len(f.forsakenIn(p, gap.Span)) > 0 {
 			return false
 		}
 		if log.SkipArchived(gap.From) < min(gap.Below, log.ArchivedBelow()) { // A mark left this slot open.

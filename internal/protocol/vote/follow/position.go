@@ -131,7 +131,11 @@ func (f *Feed) present(id manifest.AuthorityID) place {
 	log := f.rounds.History.Log(id)
 	start := f.oldestRunning(id, 0)
 	if f.holds(id) && !log.CatchingUp() { // Then the clock need not be believed.
-		start = min(start, max(log.LastUsed(start)+1, log.ArchivedBelow()))
+		idle := interval.Span{From: max(log.LastUsed(start)+1, log.ArchivedBelow()), Below: start}
+		for _, forsaken := range log.Forsaken(idle) { // They were over before it began, so it has missed nothing there.
+			idle.From = forsaken.Below
+		}
+		start = min(start, idle.From)
 	}
 	p := placeAt(id, start)
 	p.use = followed

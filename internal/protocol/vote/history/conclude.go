@@ -88,7 +88,9 @@ func (c *comparison) concludeOwnTerm() {
 	keeperOrRefereed := func(s standing, term holding) bool {
 		return own.keeper(s, term) || (s.refereed && s.term >= term.Slot.Term)
 	}
-	d.refereed = d.refereed || heard || (!c.tracesIn(newest) && own.speakFor(newest, keeperOrRefereed))
+	left := own
+	left.lossless = false // No further answer could rule out an old disk among them.
+	d.refereed = d.refereed || heard || (!c.tracesIn(newest) && left.speakFor(newest, keeperOrRefereed))
 	if from := max(newest.start, c.RememberedFrom(), c.archivedBelow(), 1); heard && !own.unjudged && from < c.heardFrom() {
 		c.noteRefereed(from)
 	}

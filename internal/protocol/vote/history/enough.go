@@ -282,7 +282,22 @@ func (h hearing) speakFor(term holding, test func(standing, holding) bool) bool 
 	if votes && test(h.disk, term) {
 		good.Add(self)
 	}
-	return h.allAnswered(term) && !term.IsQuorum(without(term.Agreement, good))
+	if !h.allAnswered(term) || term.IsQuorum(without(term.Agreement, good)) {
+		return false
+	}
+	// Voters that have left are no lost disks, so the one old disk that must be borne may be among the rest.
+	return !h.lossless || !h.depleted(term.Agreement) || h.outlastOldDisk(term, good)
+}
+
+// outlastOldDisk reports whether some members meet every quorum, even if any one of the doubted among them has an old disk.
+func (h hearing) outlastOldDisk(term holding, good wire.Bits) bool {
+	for member := range h.members(term, h.doubted).All() {
+		rest := without(term.Agreement, good)
+		if rest.Add(member); term.IsQuorum(rest) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h hearing) allAnswered(term holding) bool {

@@ -158,3 +158,29 @@ func TestReadmittedMachinesDoNotPassForTheFirstTermsFounders(t *testing.T) {
 	w.Hosts[4].Start()
 	w.wantWhole(slot, 0, 1, 2, 3)
 }
+
+// The two that are left meet every quorum, but one of them has an old disk, and the other had missed the round.
+func TestOverrideBesideARestoredVoterFreesNoID(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, layout(8, 5))
+	w.save()
+	image := w.Hosts[3].Disk.Copy()
+	w.Hosts[4].Crash()
+	w.dated = true
+	slot := w.save()
+	id := w.idOf(slot)
+	for _, h := range w.Hosts[:3] {
+		h.Crash()
+	}
+	w.restart(3, image)
+	w.Hosts[4].Start()
+	w.Run(5 * period)
+	w.installAt(5, func(b *manifest.Body) {
+		a := &b.Authorities[0]
+		a.Voters, a.Openers, a.ForcedFrom = []manifest.AgentID{3, 4, 5, 6, 7}, []manifest.HostID{5}, w.slot()+2
+		b.Drop(0, 1, 2)
+	})
+	w.Run(time.Minute)
+	w.saveAt(5, "next")
+	w.wantNotSavedAgain(5, id, slot)
+}

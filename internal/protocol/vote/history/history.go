@@ -198,6 +198,8 @@ type Log struct {
 	empty Spans
 	// heardAwaited holds when this host last asked the voters and heard that a slot was awaited.
 	heardAwaited map[uint64]time.Duration
+	// heardUnkept is the slot below which the voters have said that their ids may be lost. It is 0 on a host that has a part.
+	heardUnkept uint64
 	// wereAwaited holds the last rounds that have ended here after their deadlines.
 	wereAwaited []awaitedUntil
 	expiries    expiries

@@ -101,6 +101,8 @@ type Report struct {
 	refilling bool
 	// Unused holds the slots that the host cannot pledge, though they have ended on its clock and it would know of a round there.
 	Unused wire.Bits
+	// unkeptBelow is the slot below which its ids may be lost, if some slots there are forsaken. Otherwise it is 0.
+	unkeptBelow uint64
 }
 
 // termStart is a term, and the offset of the first of a report's slots that it holds.
@@ -131,8 +133,11 @@ func (r *Report) Put(w *wire.Writer) {
 	w.Bytes(r.Unstopped)
 	r.late.Put(w)
 	w.Bool(r.refilling)
-	if r.Unused.Count() > 0 {
+	if r.Unused.Count() > 0 || r.unkeptBelow != 0 {
 		w.Bytes(r.Unused)
+	}
+	if r.unkeptBelow != 0 {
+		w.Uint(r.unkeptBelow)
 	}
 }
 
@@ -140,10 +145,13 @@ func readReport(r *wire.Reader) *Report {
 	report := &Report{
 		wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(),
 		wire.List(r, MaxSpan, func(r *wire.Reader) termStart { return termStart{r.Uint(), r.Below(MaxSpan)} }),
-		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), readLateRuns(r), r.Bool(), nil,
+		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), readLateRuns(r), r.Bool(), nil, 0,
 	}
 	if r.Left() > 0 {
 		report.Unused = r.Bits(MaxSpan)
+	}
+	if r.Left() > 0 {
+		report.unkeptBelow = r.Uint()
 	}
 	return report
 }
@@ -244,7 +252,7 @@ func (l *Log) report(s survey) *Report {
 		return report
 	}
 	report.Started = min(report.Started, l.rounds.SoundFrom()-1)
-	report.Awaited = l.reportAwaited(s)
+	report.Awaited, report.unkeptBelow = l.reportAwaited(s), l.reportUnkept()
 	for i, last := 0, uint64(0); i < s.Count && last != s.Term; i++ {
 		if term := l.judge.TermAt(l.id, s.From+uint64(i)); term != last {
 			report.terms, last = append(report.terms, termStart{term, i}), term

@@ -40,6 +40,8 @@ type Result struct {
 	Unused bool
 	// Unheld is set in a slot that is Archived, if every present and former archiver has said that it holds no outcome there.
 	Unheld bool
+	// Forsaken is set in a stranded slot that has been read through the mesh, if those who are left hold no outcome there.
+	Forsaken bool
 	// Motion is the round that State is about, or nil if none is known.
 	Motion            *tally.Motion
 	Deadline, Expires time.Time

@@ -86,9 +86,11 @@ func (l *Log) markBefore(slot uint64) uint64 {
 // Stranded reports whether a slot lies in a term that has ended, and has lost so many voters that nobody may ever
 // know more of it, or its only voter has lost it. Archiving and pruning go past such a slot, or one bad day would stop both for good.
 func (l *Log) Stranded(slot uint64) bool {
-	if l.lost(slot) && l.debt.comparison == nil {
-		return true
-	}
+	return (l.lost(slot) && l.debt.comparison == nil) || l.votersLost(slot)
+}
+
+// votersLost is Stranded by the slot's term alone. Within one term, it holds from some slot on.
+func (l *Log) votersLost(slot uint64) bool {
 	term := l.judge.TermAt(l.id, slot)
 	if _, ended := l.judge.End(l.id, term); !ended && !l.spec().Retired {
 		return false
