@@ -12,7 +12,7 @@ Found by a model-run test of the core of voting, on real hosts.
 The follower first gets every outcome that is left, and then one `data_loss` for the rest (`follow/forsaken.go`). A voter goes by the end of its comparison. Any other host goes by a read that the new quorum and all remaining old voters have answered. While one of those is only down, it waits.
 A host with no part learns of a possible loss from one more number in the voters' reports, which they send only then. A new follower begins after such slots, or an actuator would get the error at each try.
 
-**Tests.** `follow/forsaken_test.go`. It has no case of a left branch or an only voter.
+**Tests.** `follow/forsaken_test.go`. It has no case of an only voter.
 
 **Cost.** Each follower of that time gets the error, even if nothing was lost: as in RH2, no host can tell. Its span also covers outcomes that were given, back to the cursor's oldest gap. An actuator logs a warning, follows again after half a second, and reads the slots in between.
 A stranded round that closes after all is not delivered, since the error has named it.

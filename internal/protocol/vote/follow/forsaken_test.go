@@ -24,8 +24,8 @@ func beforeAMove(t *testing.T, host string) *roamer {
 	return r
 }
 
-func (r *roamer) installAt(host string, change func(*manifest.Body)) {
-	chain := r.Host(host).Chain
+func (r *roamer) installAtE(change func(*manifest.Body)) {
+	chain := r.Host("e").Chain
 	draft := chain.Latest().Next(sim.Epoch.Add(r.Now()), "")
 	change(&draft.Body)
 	draft.SetTerms(chain.Latest())
@@ -34,11 +34,11 @@ func (r *roamer) installAt(host string, change func(*manifest.Body)) {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	r.Host(host).Install(longer)
+	r.Host("e").Install(longer)
 }
 
-func (r *roamer) amendAt(host string, change func(*manifest.Body)) {
-	r.installAt(host, change)
+func (r *roamer) amendAtE(change func(*manifest.Body)) {
+	r.installAtE(change)
 	r.Run(30 * time.Second)
 }
 
@@ -58,7 +58,7 @@ func (r *roamer) override() (lost uint64) {
 	for _, h := range r.Hosts[:3] {
 		h.Crash()
 	}
-	r.amendAt("e", func(b *manifest.Body) {
+	r.amendAtE(func(b *manifest.Body) {
 		moveAway(b)
 		b.Authorities[0].ForcedFrom = b.Authorities[0].SlotAt(sim.Epoch.Add(r.Now())) + 2
 		b.Drop(0, 1, 2)
@@ -139,8 +139,8 @@ func TestVotersThatHandedOverAndRetiredLeaveNoGap(t *testing.T) {
 	for _, host := range []string{"f", "j"} {
 		r := beforeAMove(t, host)
 		r.save(0, "last")
-		r.amendAt("e", moveAway)
-		r.amendAt("e", func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
+		r.amendAtE(moveAway)
+		r.amendAtE(func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
 		r.want(host, "before", "last")
 	}
 }
@@ -168,13 +168,27 @@ func wantToldAfterAnUncopiedMove(t *testing.T, host string) {
 			}
 		}
 	}
-	r.installAt("e", moveAway)
+	r.installAtE(moveAway)
 	r.Run(time.Second / 2)
 	deaf = true
 	r.Run(20 * time.Second)
-	r.amendAt("e", func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
+	r.amendAtE(func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
 	r.Run(time.Minute)
 	if named := r.pollPastGaps(host); !named.Has(lost) {
 		t.Errorf("the follower is not told of slot %d: it has %q, and errors for %v", lost, r.got, named)
+	}
+}
+
+func TestFollowerOfTheKeptBranchIsToldOfALeftBranchsSlots(t *testing.T) {
+	tooltest.Slow(t)
+	for _, host := range []string{"b", "j"} {
+		r := beforeAMove(t, host)
+		kept := r.save(0, "kept")
+		left := manifest.End{Term: 2, Manifest: [32]byte{1}, From: kept - 2, Below: kept + 3}
+		r.amendAtE(func(b *manifest.Body) { b.Ends = []manifest.End{left} })
+		if named := r.pollPastGaps(host); !slices.Equal(named, interval.Set{{From: left.From, Below: left.Below}}) {
+			t.Errorf("%s names %v, and the left term ran from %d to %d", host, named, left.From, left.Below)
+		}
+		r.want(host, "before", "kept")
 	}
 }
