@@ -46,9 +46,8 @@ About 60 stories were read. The bugs are named by their symptoms, and no fix was
 
 On the fixed code it then found the bugs whose ids begin with LN. Failures there fell from 23 of 300 to 16 of 500, and then to 5 of 600, which were LN10 and LN11.
 Another 40, drawn without `all-clocks`, showed LN12. So fresh nights still find about one bug in some hundreds, and the 10,000 that this work aimed at have not been played.
-Seeds 910001 to 910400 later failed 4 times. One was LN16, and two were LN17. In 910398 a report from while all clocks ran ahead passed for fresh once they were right.
-By reading, only a night can show that one: a real desk compares the two moments by elapsed time, which the fake clock lacks.
-CI plays the first 40 of those 600, which meet no open bug. It leaves out the kind `old-reports`, which often shows ID9 of the old gateways.
+Seeds 910001 to 910400 later failed 4 times. One was LN16, two were LN17, and one was LN18.
+CI plays the first 40 of those 600, which meet no open bug. It leaves out the kind `old-reports`, whose screens are often in doubt of a reserve, as LN19 tells.
 
 ## Each rule is needed
 

@@ -73,18 +73,39 @@ func (d *disk) try() error {
 // ask has the state saved soon.
 func (d *disk) ask() { signal(d.wake) }
 
-// sync returns nil only once all changes so far would survive a power cut.
-func (d *disk) sync(ctx context.Context) error {
+// rush has it saved at once.
+func (d *disk) rush() { signal(d.hurry) }
+
+// save has it saved at once, and gives the result.
+func (d *disk) save() <-chan error {
 	done := make(chan error, 1)
 	d.mu.Lock()
 	d.waiting = append(d.waiting, done)
 	d.mu.Unlock()
-	signal(d.hurry)
+	d.rush()
+	return done
+}
+
+// sync returns nil only once all changes so far would survive a power cut.
+func (d *disk) sync(ctx context.Context) error {
 	select {
-	case err := <-done:
+	case err := <-d.save():
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// syncIfSound is sync for a trip, which no fault of the disk may stop. It gives up only on a disk that pages.
+func (d *disk) syncIfSound(ctx context.Context) {
+	for done := d.save(); !d.hangs(); {
+		select {
+		case <-done:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(gatherFor):
+		}
 	}
 }
 
@@ -101,13 +122,19 @@ func (d *disk) holds(changed time.Time) bool {
 	return !changed.After(d.stored)
 }
 
-// trouble returns why a close could not be recorded now, or that a state has been set aside.
-func (d *disk) trouble() (err error) {
+func (d *disk) hangs() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.began.IsZero() && time.Since(d.began) > slowSave {
+	return !d.began.IsZero() && time.Since(d.began) > slowSave
+}
+
+// trouble returns why a close could not be recorded now, or that a state has been set aside.
+func (d *disk) trouble() (err error) {
+	if d.hangs() {
 		return errSlowDisk
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	for _, failure := range d.failures {
 		err = cmp.Or(err, failure)
 	}

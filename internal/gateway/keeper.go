@@ -20,8 +20,6 @@ const (
 	shedWait, startWait, closeWait = 400 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// renewWait is the longest that such a command holds its device's line for a new answer. Polls wait meanwhile, and it needs fresh ones.
 	renewWait = 1500 * time.Millisecond
-	// recordWait is the longest that a step's trip waits for the disk.
-	recordWait = 250 * time.Millisecond
 	// justNow is how old that answer may be when the command leaves.
 	justNow = time.Second
 )
@@ -120,6 +118,8 @@ type attempt struct {
 	took  time.Duration
 	// haltable is set if a stand-down would stop it.
 	haltable bool
+	// announced is set if the state says that it is on its way.
+	announced bool
 }
 
 // send makes an attempt if one is called for, and reports whether it was.
@@ -159,16 +159,17 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 	}
 	to, value := a.o.commandFor(a.Task)
 	var expires time.Time
-	var repeats, announced bool
+	var repeats bool
 	a.locked(func() {
 		v := a.view(a.o)
 		a.o.Begin(a.Command, v)
-		expires, repeats, announced = a.Expires, a.o.Repeats(v), a.Leaving
+		expires, repeats, a.announced = a.Expires, a.o.Repeats(v), a.Leaving
 	})
-	if announced && a.disk.trouble() == nil {
-		brief, cancel := context.WithTimeout(ctx, recordWait)
-		_ = a.disk.sync(brief) // No fault of the disk stops a trip.
-		cancel()
+	if a.announced {
+		a.disk.syncIfSound(ctx)
+		if a.locked(a.o.Stored); ctx.Err() != nil {
+			return field.NotSent(ctx.Err())
+		}
 	}
 	if a.Closes {
 		if err := a.disk.sync(ctx); err != nil {
@@ -265,5 +266,7 @@ func (a *attempt) end(ctx context.Context, err error) {
 		}
 		a.o.End(a.Command, result, trouble, a.view(a.o))
 	})
-	a.disk.ask()
+	if a.disk.ask(); a.announced && result != switchgear.Accepted {
+		a.disk.rush()
+	}
 }

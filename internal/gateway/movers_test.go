@@ -293,11 +293,13 @@ func TestCrewsOpeningAfterACrashDoesNotPassForATripThatNeverLeft(t *testing.T) {
 	}
 }
 
-func TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment(t *testing.T) {
+func TestOnlyAStepsTripWaitsForAHungDiskAndOnlyUntilThatPages(t *testing.T) {
 	onTable(t, tabled, func(b *bench) {
 		b.with(func() { b.diskDelay = time.Hour })
 		b.rotate(ours)
-		b.want(recordWait+10*time.Millisecond, "trip=1", "")
+		if b.want(slowSave+second/2, "trip=1", ""); b.g.disk.trouble() == nil {
+			t.Error("the disk does not page")
+		}
 	})
 	onBench(t, declared, func(b *bench) {
 		b.with(func() { b.diskDelay = time.Hour })
@@ -306,15 +308,27 @@ func TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment(t *testing.T) {
 	})
 }
 
+func TestSagsTripDoesNotWaitBehindAStepsThatWaitsForTheDisk(t *testing.T) {
+	onTable(t, dualUse, func(b *bench) {
+		b.with(func() { b.diskDelay = time.Hour })
+		b.rotate(ours)
+		b.automatic("shed", "30")
+		b.want(0, "trip=1", "")
+	})
+}
+
 // crashAtATrip lets no write end once the device has carried out a step's trip, and then restarts the gateway.
-func crashAtATrip(t *testing.T, firstAnswer error) {
+// The device gives firstAnswer for a second.
+func crashAtATrip(t *testing.T, firstAnswer error, diskDelay time.Duration) {
 	onTable(t, tabled, func(b *bench) {
 		tripped := make(chan struct{})
 		b.with(func() {
-			b.answer = firstAnswer
+			b.answer, b.diskDelay = firstAnswer, diskDelay
 			b.witness = func(s *site, _ string, _ field.Command) { s.diskDelay = time.Hour; close(tripped) }
 		})
-		b.rotate(ours)
+		if b.rotate(ours); firstAnswer != nil {
+			time.Sleep(second)
+		}
 		b.with(func() { b.answer = nil })
 		<-tripped
 		b.stop()
@@ -325,9 +339,21 @@ func crashAtATrip(t *testing.T, firstAnswer error) {
 	})
 }
 
-func TestFirstTryIsOnRecordBeforeItLeaves(t *testing.T) { crashAtATrip(t, nil) }
+func TestFirstTryIsOnRecordBeforeItLeaves(t *testing.T) { crashAtATrip(t, nil, 0) }
 
-func TestSecondTryIsOnRecordBeforeItLeaves(t *testing.T) {
+func TestSecondTryIsOnRecordBeforeItLeaves(t *testing.T) { crashAtATrip(t, field.ErrRefused, 0) }
+
+func TestTryOnALineThatIsBackIsOnRecordBeforeItLeaves(t *testing.T) {
+	crashAtATrip(t, field.ErrNotSent, 0)
+}
+
+func TestTripIsOnRecordBeforeItLeavesThoughTheDiskIsSlow(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, second, slowSave - 100*time.Millisecond} {
+		crashAtATrip(t, nil, delay)
+	}
+}
+
+func TestTripIsTheOrdersAfterACrashThoughTheDiskHasFailed(t *testing.T) {
 	tooltest.ExpectFailure(t, "LW3", "it was moved by")
-	crashAtATrip(t, field.ErrRefused)
+	crashAtATrip(t, nil, time.Hour)
 }

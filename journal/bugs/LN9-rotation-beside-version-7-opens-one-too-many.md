@@ -20,4 +20,4 @@ These are seeds 7000 to 7089, of the kinds `old-reports`, `unguarded`, `one-cloc
 | And opens no other's relief during such a try | 2 | 0 |
 
 In those two a feeder had failed to close, and a sag's shed then held it too. The order hands such a feeder over to the sag and makes up for it, and the screen names it. The judge still counts it as the order's.
-In 42 of the nights, before and after, the old reports showed [ID9](ID9-reserve-at-rest-is-called-shed.md), which only the gateway's upgrade ends. So CI's nights still leave out the kind `old-reports`.
+In 42 of the nights, before and after, the old reports showed [ID9](ID9-reserve-at-rest-is-called-shed.md), which became [LN19](LN19-reserve-of-version-7-is-called-shed.md).

@@ -2,21 +2,27 @@
 
 State: partly fixed
 
-Known issue (wrong): If a gateway crashes just at a dispatcher's trip that is tried again, or while its disk is slow or failing, that feeder is not counted, and one more is shed. The screen names it. Close it by name.
+Known issue (wrong): If a gateway crashes just at a dispatcher's trip while its disk fails or hangs, that feeder is not counted, and one more is shed. The screen names it. Close it by name.
 
 Found by a model-run test of the fixes, on real hosts. It was the cost of the fix of [KN6](KN6-crews-opening-counts-as-shed-after-a-crash.md): version 7 counted such a feeder, also if a crew had opened it.
 
 - **How it showed.** A gateway crashed within 0.1 s of a dispatcher's trip. That feeder was not counted, and one more was shed.
 - **Cause.** A trip was not on record before it left, so after the crash it looked like a crew's opening.
-- **Fix, on a sound disk.** A step's first trip of a breaker that reads closed is stored before it joins the device's line. All trips of one step share that write, and wait 0.25 s for it at most.
-  The record ends if the trip does not leave, or once the contact has been read.
-- **Tests.** `TestTripThatLeftJustBeforeACrashIsStillTheOrders` fails without it. `TestCrewsOpeningAfterACrashDoesNotPassForATripThatNeverLeft` and `TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment` guard its two costs.
-- **Cost.** A dispatcher's trip leaves a write or two later. A sag's waits only if it comes for the same breaker just then.
+- **Fix, unless the disk pages.** Each try at a step's trip is stored before it joins the device's line. All trips of one step share that write, and wait until it ends or `bad_disk` pages.
+  The record ends at once if the try is refused or does not leave, or once the contact has been read.
+  After a try that has not reached the device, the next is not stored and sends nothing. It only finds that the line is back, so a dead line leaves no record for a crew's opening to pass under.
+- **Tests.** `TestTripThatLeftJustBeforeACrashIsStillTheOrders`, `TestSecondTryIsOnRecordBeforeItLeaves`, `TestTryOnALineThatIsBackIsOnRecordBeforeItLeaves` and `TestTripIsOnRecordBeforeItLeavesThoughTheDiskIsSlow` fail without it.
+  `TestCrewsOpeningAfterACrashDoesNotPassForATripThatNeverLeft`, `TestOnlyAStepsTripWaitsForAHungDiskAndOnlyUntilThatPages` and `TestSagsTripDoesNotWaitBehindAStepsThatWaitsForTheDisk` guard its costs.
+- **Cost.** A dispatcher's trip leaves a write or two later, and 0.25 s later still on a line that has been dead. A device that refuses costs up to eight writes a second until the step expires. A sag's trip waits for none of this.
+
+  | A write takes, on the fake clock | 0.2 s | 0.3 s | 0.6 s | 1 s | 1.9 s |
+  | --- | --: | --: | --: | --: | --: |
+  | The trip leaves after | 0.2 s | 0.3 s | 0.8 s | 4 s | 4 s |
+
 - **Limit.** A disk and a breaker cannot change in one step, so some pair of runs always looks the same after a crash.
-  If the record is stored, the trip still in line, and a crew opens that feeder while the gateway is down, it counts as shed, as in [K1](K1-opening-just-after-a-trip.md). It has no permit, so the mesh never closes it.
-- **What is left.** A trip goes without its record if it is tried again, or if the disk fails or takes over 0.25 s. A crash just then sheds one more.
-  We called that a limit too, and a second reading did not agree. Those runs look like a crew's opening only because the gateway does not write, or does not wait. One refusal and one crash on a sound disk are enough.
-- **Expected failure.** `TestSecondTryIsOnRecordBeforeItLeaves`. `TestFirstTryIsOnRecordBeforeItLeaves` is the same with no refusal, and passes.
+  If the record is stored, the trip still in line or about to be refused, and a crew opens that feeder while the gateway is down, it counts as shed, as in [K1](K1-opening-just-after-a-trip.md). It has no permit, so the mesh never closes it.
+- **What is left.** A trip goes without its record if the write fails, or has taken 2 s. A crash just then sheds one more. `TestTripIsTheOrdersAfterACrashThoughTheDiskHasFailed` is expected to fail.
+- **The two runs.** Nothing can be stored. The trip leaves and the gateway crashes, or it crashes and a crew opens the feeder. The next process finds the same, and only the first is shed load.
+  Only a gateway that refused to trip would part them. Full disks across a fleet would then stop an emergency order, which version 7 carries out. No second reader has checked this.
 - **Not chosen.** To store each trip when its turn on the line comes. Fifty breakers of one device would wait for fifty writes, and so would a sag's trips behind them.
-  To store the later tries too. The state would then say "on its way" for much of the time in which a device refuses, which is when crews go out.
-- **Not tried.** To store a later try only while it is in flight, and end the record at its refusal, as for the first.
+- **What failed.** The first fix stored only a first try, and waited 0.25 s at most. One refusal or a slow card, and one crash, were enough.

@@ -1245,6 +1245,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN15](LN15-renamed-reserve-closes-though-it-is-open-by-name.md) | A renamed reserve closed, though it was open by name | fixed |
 | [LN16](LN16-acknowledge-leaves-a-close-onto-a-fault.md) | `acknowledge` did not end the word that a breaker had opened again | fixed |
 | [LN17](LN17-sags-feeder-counts-as-the-orders.md) | A feeder that a sag had opened was counted as the order's | fixed |
+| [LN18](LN18-report-from-fast-clocks-answers-a-later-step.md) | A report from while all clocks ran ahead passed for the answer to a later step | fixed |
+| [LN19](LN19-reserve-of-version-7-is-called-shed.md) | A reserve at rest was still called shed, beside a gateway of version 7 | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
 | [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |

@@ -74,3 +74,12 @@ func leapInAPause(t *testing.T, leap time.Duration) {
 	w.run(10 * time.Second)
 	w.wantOff("")
 }
+
+func TestReportFromBeforeTheClocksWereSetBackAnswersNoLaterStep(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.now = w.now.Add(2 * time.Hour)
+	w.report()
+	w.now, w.deaf = w.now.Add(-2*time.Hour), true
+	w.order(0, 10, 0)
+	w.run(3*time.Second, w.within(10, 10))
+}

@@ -195,7 +195,8 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	name("not heard yet, since this host has just started", func(f *feeder) bool {
 		return f.expected() || f.unheard && f.state == opening && p.started.Sub(f.turn.Tripped) >= confirmWithin
 	})
-	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
+	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside && !f.mayRest })
+	name("open, as a reserve at rest or by a shed that `qmesh restore` does not end. Only gateways of version 8 say which", func(f *feeder) bool { return f.shedAside && f.mayRest })
 	name("open again soon after its close, so protection may have tripped it", func(f *feeder) bool { return f.turn.Retripped && f.state == out || f.cameBack })
 	name("open, perhaps by an order's trip, so it is not counted and no order closes it", func(f *feeder) bool { return f.state == out && f.why == openedUnseen })
 	name("off for too long", func(f *feeder) bool { return p.tooLong(f) && f.turn.isOff() })

@@ -59,7 +59,8 @@ type feeder struct {
 	// Once a release has left it open, unbarred is set if another could close it. again is set if the next step is to keep it for that.
 	unbarred, again bool
 	// shedAside is set if it is out by a question of the gateways, or that question's restore has left it open.
-	shedAside bool
+	// mayRest is set if its gateway is too old to tell that from a reserve at rest. A row with a stage is no reserve's.
+	shedAside, mayRest bool
 	// If it is out since a known time after a step closed it, restored and reopened date those two moves.
 	restored, reopened time.Time
 	// opened is set while it counts as opened by name, and unmoved if its gateway calls that missed.
@@ -223,6 +224,7 @@ func (f *feeder) judge(s sight, o *report.Order, drill bool) {
 		} else if t.Failed == openedUnseen && s.OpenedBy("") {
 			f.why = openedUnseen
 		}
+		f.mayRest = !s.explains && step.StageMW(f.Feeder) == 0
 	case t.Held && t.Failed == "" && t.On.IsZero():
 		f.state, f.why = silent, "no report says whether its trip has taken"
 	case t.Held:

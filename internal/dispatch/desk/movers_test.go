@@ -322,3 +322,14 @@ func TestCloseIsSeenThoughItsGatewayHasDroppedTheStepOfTheTrip(t *testing.T) {
 		t.Errorf("it shows %v", w.view(0))
 	}
 }
+
+func TestBreakerThatMayBeAReserveAtRestIsNotCalledShedOnTheWordOfVersion7(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.body.Feeders[1].UnderFrequency, w.body.Feeders[1].Points = true, []manifest.Point{{Key: "stage_kw", Value: "30000"}}
+	w.gateways[0].lie = func(r *report.Report) { r.Explains = false }
+	for _, b := range w.breakers {
+		b.Position, b.OtherShed, b.Order = report.Open, true, &report.Order{Authority: "north", ID: "auto/1", Wants: report.Open, Stage: report.Done}
+	}
+	w.report()
+	w.wantView(0, 0, 0, "off by an automatic shed or one by hand, which `qmesh restore` does not end: f1", "open, as a reserve at rest or by a shed")
+}

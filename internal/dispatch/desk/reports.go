@@ -201,6 +201,13 @@ type sight struct {
 	closer bool
 }
 
+// redate follows a clock that has been set back, or the report would pass for an answer to every step up to its date. It keeps its age by elapsed time.
+func (h *heard) redate(now time.Time) {
+	if h.at.Round(0).After(now.Round(0)) {
+		h.at = now.Add(-max(0, now.Sub(h.at)))
+	}
+}
+
 func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
 	reports := []*heard{d.closerOf(at), d.twins[at]}
 	for _, gateway := range d.Table.Gateways(at)[1:] {
@@ -208,6 +215,7 @@ func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
 	}
 	for i, h := range reports {
 		if !d.silent(h, now) {
+			h.redate(now)
 			if b := h.breakers[at]; b != nil && (b.Position == report.Open || b.Position == report.Closed) {
 				trulyOpen := seen && s.watchOnly && !h.watchOnly && b.Position == report.Open
 				// The first may have died since it spoke.

@@ -189,19 +189,28 @@ func (o *Output) Allowed(c Command, v View) bool {
 	if c.Closes {
 		return o.mayClose(c.Task, v)
 	}
-	return o.mayTrip(c.Task, v) && (!c.Urgent || tripFor(c.Task, v).Urgent)
+	return o.mayTrip(c.Task, v) && (!c.Urgent || tripFor(c.Task, v).Urgent) && !o.probes(c.Task)
 }
+
+// recorded reports whether a task's trips are stored before they leave, so that a crash does not hide who has opened the breaker.
+func (o *Output) recorded(t *Task) bool { return t.stepTrips() && o.Sense == Contact }
+
+// probes reports whether an attempt only finds out if the device can be reached again.
+// It is not stored, or a crew's opening on a dead line would pass for it. So it sends nothing, and the next one does.
+func (o *Output) probes(t *Task) bool { return o.recorded(t) && t.unreached }
 
 // Begin notes that a command may leave from now on.
 func (o *Output) Begin(c Command, v View) {
 	t := c.Task
-	// A trip that has failed before may well fail again, and a crew's opening would then pass for it.
-	t.Leaving = t.Leaving || t.stepTrips() && o.inLine(t) && o.Sense == Contact && o.readsClosed(v)
-	o.command, o.unarmed, o.left = t, o.armed, time.Time{}
+	t.Leaving, t.wasLeaving = t.Leaving || o.recorded(t) && !o.probes(t), t.Leaving
+	o.command, o.unarmed, o.left, o.storing = t, o.armed, time.Time{}, t.Leaving
 	if t.before = t.Stage; t.Stage == Due {
 		t.Stage, t.Lowered = Sent, c.Closes
 	}
 }
+
+// Stored notes that a command which is Leaving waits for the disk no longer.
+func (o *Output) Stored() { o.storing = false }
 
 // Leave notes that one of its packets is about to.
 func (o *Output) Leave(c Command, v View) {
@@ -220,8 +229,8 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 	}
 	if result == Untouched || result == NoNews {
 		if t.failed = v.Now; begun {
-			t.Stage, t.Lowered, o.armed = t.before, false, o.unarmed
-			t.Leaving = t.Leaving && t.before != Due
+			t.Stage, t.Lowered, t.Leaving, o.armed = t.before, false, t.wasLeaving, o.unarmed
+			t.unreached = result == Untouched && trouble != "" && o.left.IsZero()
 		}
 		return
 	}
@@ -264,11 +273,11 @@ func (o *Output) WantsAgain(question string, v View) *Order {
 }
 
 // Withdrawn reports whether an attempt that is under way should be given up, since a newer order stands or its own has ended.
-// A step's trip that still waits for the voters' word also makes way for one that need not, and so does a close that waits for that or for the disk.
+// A step's trip or a close that still waits for the voters' word, or for the disk, also makes way for a trip that need not.
 func (o *Output) Withdrawn(c Command, v View) bool {
 	inTheWay := c.stepTrips() && readiness(cmp.Or(o.shedToSend(v), c.Task), v) > readiness(c.Task, v)
 	inTheWay = inTheWay || (c.Closes && o.shedToSend(v) != nil)
-	waits := c.Task != o.command || (c.Closes && o.left.IsZero())
+	waits := c.Task != o.command || o.storing || (c.Closes && o.left.IsZero())
 	return o.overtaken(c.Task) || c.Stage == Barred || ((v.Left(c.Order) == 0 || inTheWay) && waits)
 }
 

@@ -115,7 +115,7 @@ func (o *Output) causeOf(level float64, v View) (_ *Task, otherwise Hand) {
 	return nil, ByOther
 }
 
-// causeBeforeTheStart goes by the state. A close is on record before it leaves. So is a step's first trip, on a sound disk, and a sag's never is.
+// causeBeforeTheStart goes by the state. A close is on record before it leaves. So is a step's trip, on a sound disk, and a sag's never is.
 func (o *Output) causeBeforeTheStart(level float64) (_ *Task, otherwise Hand) {
 	t := o.newest(func(t *Task) bool { return t.Lowered || t.Accepted || t.Leaving })
 	switch {

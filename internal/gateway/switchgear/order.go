@@ -176,7 +176,7 @@ type Task struct {
 	// Lowered is set if its command was one that closes, and Accepted once the device or broker has accepted one.
 	Lowered  bool `json:"lowered,omitempty"`
 	Accepted bool `json:"accepted,omitempty"`
-	// Leaving is set while a step's first trip is on its way, or may have been carried out with no answer.
+	// Leaving is set while a step's trip is on its way, or may have been carried out with no answer.
 	Leaving bool `json:"leaving,omitempty"`
 	// Undone is set once people have undone it, as they were free to.
 	Undone bool `json:"undone,omitempty"`
@@ -189,8 +189,11 @@ type Task struct {
 	firstSent, sent, failed time.Time
 	// awaited is when it last had to wait for the end of a sag, or of its shed.
 	awaited time.Time
-	// before is the stage from before the attempt that is under way.
-	before Stage
+	// before and wasLeaving are Stage and Leaving from before the attempt that is under way.
+	before     Stage
+	wasLeaving bool
+	// unreached is set if its last attempt has failed before the first byte.
+	unreached bool
 	// waits is set while it cannot go for want of news.
 	waits bool
 	// raised is set once the output has read higher than it asks for, and met once it has read as asked.

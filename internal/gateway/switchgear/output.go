@@ -122,6 +122,8 @@ type Output struct {
 	// command is the task whose attempt is under way, and left when its last packet did. closed is when a command that closes last ended.
 	command      *Task
 	left, closed time.Time
+	// storing is set while that attempt waits for the disk.
+	storing bool
 	// moving is nil once the readings have caught up with the commands.
 	moving *move
 	// last is the last such command, whatever they show.
