@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ type answers struct {
 	// answered names those that have, and effects holds the newest word on each of their breakers.
 	answered map[string]bool
 	effects  map[string]effect
+	// due holds the breakers that the table may have a shed open.
+	due map[string]bool
 	// closes is set if the motion is to close one breaker by name.
 	closes bool
 	// owed is set if the motion is known to be for gateways.
@@ -51,10 +54,14 @@ type effect struct {
 	levelOf string
 }
 
+func newAnswers(asked bool) answers {
+	return answers{owed: asked, awaited: map[string][]string{}, voters: map[string]bool{}, answered: map[string]bool{}, due: map[string]bool{}, effects: map[string]effect{}}
+}
+
 func awaitAnswers(ctx context.Context, agent *client.Agent, desk dispatchCalls, newest manifestSource, order *client.Result, within time.Duration, asked bool) answers {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	a := answers{owed: asked, awaited: map[string][]string{}, voters: map[string]bool{}, answered: map[string]bool{}, effects: map[string]effect{}}
+	a := newAnswers(asked)
 	var body *manifest.Body
 	if body, a.err = newest(ctx); a.err == nil {
 		a.expect(body, order, asked)
@@ -122,6 +129,7 @@ func (a *answers) expect(body *manifest.Body, order *client.Result, orVoters boo
 		isNamed := a.closes && slices.ContainsFunc(gateways, func(gateway string) bool { return named == gateway+"/"+f.Name })
 		if inTable = inTable || isNamed; isNamed || f.UnderFrequency {
 			a.awaited[gateways[0]] = append(a.awaited[gateways[0]], gateways[0]+"/"+f.Name)
+			a.due[gateways[0]+"/"+f.Name] = reaches(order, step.StageMW(f))
 		}
 	}
 	for _, at := range table.Feeders { // A question may switch breakers that are not in the table.
@@ -139,6 +147,13 @@ func (a *answers) expect(body *manifest.Body, order *client.Result, orVoters boo
 			a.awaited[agent.Name] = []string{named}
 		}
 	}
+}
+
+// reaches reports whether an order is a shed that may open the feeders of a stage, which is 0 if the table gives none.
+func reaches(order *client.Result, stageMW float64) bool {
+	winner := cmp.Or(order.GetWinner(), order.GetAmount().GetAtLeast(), step.Hold)
+	mw, err := strconv.ParseFloat(winner, 64)
+	return string(order.GetMotion().GetBody()) == "shed" && winner != step.Hold && (err != nil || mw > 0 && mw >= stageMW)
 }
 
 func (a *answers) expectVoters(names []string, table *step.Table, allAreGateways bool) {
@@ -198,6 +213,12 @@ func (a *answers) note(gateway string, r *report.Report, order *client.Result) {
 		name := gateway + "/" + b.Name
 		if known, is := a.effects[name]; !r.WatchOnly && (!is || known.byStandby || !b.Standby) {
 			a.effects[name] = effectOf(&b, order)
+		}
+	}
+	for name, due := range a.due {
+		if its := a.effects[name]; due && len(r.Differs) > 0 && !r.WatchOnly && !its.taken && strings.HasPrefix(name, gateway+"/") {
+			its.unmet = "has not taken this order, and its gateway's file differs from the table"
+			a.effects[name] = its
 		}
 	}
 	maps.DeleteFunc(a.effects, func(_ string, its effect) bool { return its.levelOf == gateway })

@@ -197,3 +197,18 @@ func TestOrderByHandSucceedsOnlyOnceItsLevelsAreSet(t *testing.T) {
 		t.Errorf("the level is set, and it says %q", a.unmet())
 	}
 }
+
+func TestShedByHandNamesAFeederOfItsStageThatAnOldFileLeavesAlone(t *testing.T) {
+	body := sim.Layout("a-b")
+	body.Feeders = []manifest.Feeder{{Name: "mill", Gateways: []manifest.AgentID{1}, UnderFrequency: true, Points: []manifest.Point{{Key: "stage_kw", Value: "30000"}}}}
+	for winner, named := range map[string]bool{"0": false, "20": false, "30": true} {
+		for _, breakers := range [][]report.Breaker{nil, {{Name: "mill", Position: report.Closed}}} {
+			order := &client.Result{Authority: "main", Slot: 1, Winner: winner, Motion: &qmeshv1.Motion{Body: []byte("shed")}}
+			a := newAnswers(false)
+			a.expect(&body, order, false)
+			if a.note("b", &report.Report{Differs: []string{"question.shed"}, Breakers: breakers}, order); a.lacking() != named {
+				t.Errorf("for %s MW and the breakers %v it says %q", winner, breakers, a.unmet())
+			}
+		}
+	}
+}

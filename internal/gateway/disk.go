@@ -128,6 +128,14 @@ func (d *disk) hangs() bool {
 	return !d.began.IsZero() && time.Since(d.began) > slowSave
 }
 
+// unwritable reports whether the state's last write has failed, or hangs.
+func (d *disk) unwritable() bool {
+	hangs := d.hangs()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return hangs || d.failures[stateFile] != nil
+}
+
 // trouble returns why a close could not be recorded now, or that a state has been set aside.
 func (d *disk) trouble() (err error) {
 	if d.hangs() {
@@ -164,8 +172,8 @@ func (d *disk) keep(ctx context.Context, snapshot func(last bool) ([]byte, error
 	for last := false; !last; {
 		last = !d.awaitNeed(ctx)
 		d.mu.Lock()
-		waiting := d.waiting
-		d.waiting, d.began = nil, time.Now()
+		waiting, began := d.waiting, time.Now()
+		d.waiting, d.began = nil, began
 		d.mu.Unlock()
 		data, err := snapshot(last)
 		if err == nil && !bytes.Equal(data, saved) {
@@ -178,11 +186,14 @@ func (d *disk) keep(ctx context.Context, snapshot func(last bool) ([]byte, error
 		}
 		if d.note(stateFile, err); time.Since(probed) >= probeEvery {
 			probed = time.Now()
+			d.mu.Lock()
+			d.began = probed // It is a write of its own.
+			d.mu.Unlock()
 			d.note("probe", d.probe())
 		}
 		d.mu.Lock()
 		if err == nil {
-			d.stored = d.began
+			d.stored = began
 		}
 		d.began = time.Time{}
 		d.mu.Unlock()

@@ -43,7 +43,7 @@ type feeder struct {
 	at int
 	// miswired is how the file's commands, contact or lockout differ from the row's, if they do.
 	miswired string
-	// unlisted is set if the gateway has rows, and none of this name. The breaker may have been renamed.
+	// unlisted is set if the gateway has rows and none of this name, or has lost this one. The breaker may have been renamed.
 	unlisted bool
 }
 
@@ -72,7 +72,7 @@ func (g *Gateway) followTables() {
 		}
 	}
 	for _, o := range g.outputs {
-		if listed && !o.Level && o.feeder.of == nil {
+		if !o.Level && o.feeder.of == nil && (listed || g.hasLostItsRow(o)) {
 			o.feeder.unlisted, o.feeder.miswired = true, g.rewiredUnderANewName(o)
 			g.differs = append(g.differs, o.table()+": the table has no such feeder for this gateway")
 		}
@@ -81,6 +81,12 @@ func (g *Gateway) followTables() {
 	for _, difference := range g.differs {
 		g.log.Error("the file differs from the signed feeder table", "key", difference)
 	}
+}
+
+// hasLostItsRow reports whether a breaker was written from a table, as its contact's name shows, and that no longer gives it to this gateway.
+func (g *Gateway) hasLostItsRow(o *output) bool {
+	table := g.feeders[g.mesh.Authority].table
+	return table != nil && o.position != nil && o.position.name == o.name+"/position" && table.TakenFrom(g.state.Agent, o.name)
 }
 
 // rewiredUnderANewName says so if a row that the file lacks may be a breaker's, and has another contact. The file's may then be another breaker's.

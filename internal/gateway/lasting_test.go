@@ -211,3 +211,16 @@ func TestShedLowersNoLevelThatWasLastSeenAboveItsTop(t *testing.T) {
 		b.want(10*second, "", heldBack)
 	})
 }
+
+func TestGatewayPagesWhileItsMeterAsksInVainForABreakerWithNoContact(t *testing.T) {
+	for _, position := range []string{"coil", "none"} {
+		onBench(t, strings.Replace(latched, `"coil"`, `"`+position+`"`, 1), func(b *bench) {
+			b.set("frequency", 49.3)
+			b.want(15*second, "", missed)
+			b.automatic("shed", "30")
+			if time.Sleep(second); strings.Contains(b.alarms(), missed) {
+				t.Errorf("with position %q it still pages once it has tripped", position)
+			}
+		})
+	}
+}

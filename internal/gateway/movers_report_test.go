@@ -141,3 +141,24 @@ func TestBreakerHasComeBackOnlyIfItOpensSoonAfterItsClose(t *testing.T) {
 		})
 	}
 }
+
+func TestShedFeederIsCalledUnclosableWhileItsGatewaysDiskOrMeterFails(t *testing.T) {
+	for name, fault := range map[string]func(*bench){
+		"a full disk":  func(b *bench) { b.diskError = errFull },
+		"a hung disk":  func(b *bench) { b.diskDelay = 5 * second },
+		"a dead meter": func(b *bench) { b.values["frequency"] = 0 },
+	} {
+		onTable(t, dualUse, func(b *bench) {
+			b.rotate(ours)
+			b.want(second, "trip=1", "")
+			b.with(func() { fault(b) })
+			if time.Sleep(5 * second); b.reported().CannotClose == "" {
+				t.Errorf("with %s it reports %+v", name, b.reported())
+			}
+			b.with(func() { b.diskError, b.diskDelay, b.values["frequency"] = nil, 0, 50 })
+			if time.Sleep(4 * second); b.reported().CannotClose != "" {
+				t.Errorf("after %s it reports %+v", name, b.reported())
+			}
+		})
+	}
+}

@@ -159,8 +159,17 @@ func (g *Gateway) unclosable(o *output, began time.Time) string {
 	if why := o.Unclosable(began, g.view(o)); why != "" {
 		return why
 	}
-	if err := o.fault(); err != nil && o.reading().Level == switchgear.Open {
-		return err.Error()
+	if o.reading().Level != switchgear.Open {
+		return ""
+	}
+	_, unread := readSag(g.sagQuestions(o.subject))
+	switch fault := o.fault(); {
+	case fault != nil:
+		return fault.Error()
+	case g.disk.unwritable():
+		return "its gateway's disk cannot record a close"
+	case unread != nil:
+		return "its gateway's meter cannot be read, so there may be a sag"
 	}
 	return ""
 }

@@ -151,12 +151,12 @@ const unshedAfter = 10 * time.Second
 
 // unshed returns the alarm of an output that the gateway's own meter has long asked to be shed, whatever has been ordered. It needs the gateway's lock.
 func (q *question) unshed(o *output, v switchgear.View) switchgear.Alarm {
-	if q == nil || q.meterSince.IsZero() || o.Sense != switchgear.Contact || o.Unsigned {
+	if q == nil || q.meterSince.IsZero() || o.Unsigned {
 		return switchgear.Alarm{}
 	}
 	option := q.shedAsked()
-	row, r := q.rowFor(o, option), o.Steady(v.Position, v.Now)
-	if row == nil || !r.Known || r.Level >= row.levels[option] {
+	row := q.rowFor(o, option)
+	if row == nil || !o.Lacks(row.levels[option], q.meterSince, v) {
 		o.askedSince = time.Time{}
 		return switchgear.Alarm{}
 	}

@@ -450,3 +450,19 @@ func TestShedWaitsForNoReport(t *testing.T) {
 		b.want(0, "trip=1", "")
 	})
 }
+
+func TestGatewayThatHasLostItsLastRowStillShedsAndClosesNothing(t *testing.T) {
+	for name, change := range map[string]func(*manifest.Feeder){
+		"moved":   func(f *manifest.Feeder) { f.Gateways = []manifest.AgentID{3} },
+		"retired": func(f *manifest.Feeder) { f.Retired = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onTable(t, dualUse, func(b *bench) {
+				b.sign(change)
+				b.shed("trip=1")
+				b.automatic("restore", "restore")
+				b.want(5*second, "", heldBack)
+			})
+		})
+	}
+}

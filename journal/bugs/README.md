@@ -1247,6 +1247,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN17](LN17-sags-feeder-counts-as-the-orders.md) | A feeder that a sag had opened was counted as the order's | fixed |
 | [LN18](LN18-report-from-fast-clocks-answers-a-later-step.md) | A report from while all clocks ran ahead passed for the answer to a later step | fixed |
 | [LN19](LN19-reserve-of-version-7-is-called-shed.md) | A reserve at rest was still called shed, beside a gateway of version 7 | fixed |
+| [WG1](WG1-rotation-relieves-a-feeder-that-cannot-close.md) | A rotation relieved a feeder whose gateway's disk or meter had failed | fixed |
+| [WG2](WG2-shed-by-hand-exits-0-beside-an-old-file.md) | A shed by hand exited with 0, though an old file left a feeder of its stage closed | fixed |
+| [WG3](WG3-gateway-with-no-row-closes-by-its-old-file.md) | A gateway that had lost its last row closed by its old file | fixed |
+| [WG4](WG4-renamed-feeder-with-an-inverted-contact-reads-closed.md) | A shed feeder that was renamed, and whose contact was inverted, read closed | fixed |
+| [WG5](WG5-half-dead-outstation-holds-up-its-neighbour.md) | A half-dead DNP3 outstation held up its neighbour | partly fixed |
+| [WG6](WG6-breaker-with-no-contact-is-not-shed-in-silence.md) | A breaker with no contact stayed closed in a sag, and nothing paged | fixed |
+| [WG8](WG8-acknowledge-hides-the-next-close-onto-a-fault.md) | An acknowledgement hid the next close onto a fault | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
 | [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |

@@ -119,7 +119,7 @@ func (d *Desk) look(at int, drill bool, began, now time.Time) *feeder {
 	if seen {
 		f.load, f.permit, f.seen, f.closer = d.load(at, s.MW), s.Permit, true, s.closer
 		f.unmoved, f.bar = s.Alarm == "missed" || s.Alarm == "held_back", d.barOf(f, s, began, now)
-		f.overruled, f.cameBack = s.closer && s.ClosedByAPerson(began), s.Order != nil && s.Order.CameBack && !t.Acknowledged.After(s.Moved)
+		f.overruled, f.cameBack = s.closer && s.ClosedByAPerson(began), s.Order != nil && s.Order.CameBack && s.Order.Slot != t.Dismissed
 		f.explained = s.explains
 		f.watchOnly = s.watchOnly && (t.WatchOnly || !t.isOff())
 		f.judge(s, d.stepOrder(s), drill)

@@ -146,6 +146,8 @@ func TestCloseOntoAFaultNeedsAttention(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.wantView(0, 0, 0)
+	w.wantByName(closeIt, 0, false, "reads open")
+	w.wantView(0, 0, 0, "open again soon after its close")
 }
 
 func TestMarksFollowARenamedFeederAndADeletedOneStaysInView(t *testing.T) {

@@ -54,11 +54,15 @@ func (d *Desk) Acknowledge(feeders []string, now time.Time) error {
 	for _, at := range found {
 		t := d.turn(at)
 		d.Turns[at] = t
+		s, seen := d.sight(at, now)
+		if seen && s.Order != nil {
+			t.Dismissed = s.Order.Slot
+		}
 		if t.Stuck, t.Retripped, t.Acknowledged = "", false, now; d.Table.Lists(at) {
 			continue
 		}
 		d.Acknowledged[at] = true
-		if _, seen := d.sight(at, now); seen {
+		if seen {
 			continue
 		}
 		if t.Held = false; t.isOff() {

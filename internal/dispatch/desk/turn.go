@@ -41,8 +41,9 @@ type Turn struct {
 	Failed string `json:"failed,omitempty"`
 	// Stuck is why its gateway could not open it, in this turn or an earlier one, until a trip has worked or a dispatcher has acknowledged that.
 	Stuck string `json:"stuck,omitempty"`
-	// Acknowledged is when a dispatcher last said that it needs nobody.
+	// Acknowledged is when a dispatcher last said that it needs nobody, and Dismissed the slot of its newest order then.
 	Acknowledged time.Time `json:"acknowledged,omitzero"`
+	Dismissed    uint64    `json:"dismissed,omitempty"`
 	// Retripped is set if it has opened again after its close, as protection would make it, and has not been seen closed since.
 	Retripped bool `json:"retripped,omitempty"`
 

@@ -18,6 +18,9 @@ const longestRest = time.Second
 // briefHail is how long an outstation that seems dead may keep the others waiting. If its answer comes later, the next request has its whole timeout.
 const briefHail = 500 * time.Millisecond
 
+// An outstation whose answers come too late for its timeout is given that mostVain times in a row. It is then polled once in seldom, so its backlog ends too.
+const mostVain, seldom = 5, 30 * time.Second
+
 // ErrSilent means that no answer came in time.
 var ErrSilent = errors.New("the outstation does not answer")
 
@@ -83,6 +86,8 @@ type Session struct {
 	misses atomic.Int64
 	// stirred is set if a response has come for a request that was given up.
 	stirred atomic.Bool
+	// unclaimed counts the responses since the last poll began, less those that came in time.
+	unclaimed atomic.Int64
 	// indicated holds the last answer's indications, so that one which sticks is news only once.
 	indicated atomic.Uint32
 	// retries is held by a command while the outstation is silent, so that silent ones take turns.
@@ -93,6 +98,8 @@ type Session struct {
 	sequence dnp3.Sequence
 	// hailing is set while the last request is an unanswered hail.
 	hailing bool
+	// hurried is set during a poll whose requests are given no more than a brief hail.
+	hurried bool
 	reading reading
 }
 
@@ -125,7 +132,11 @@ func (s *Session) doubted() bool { return s.Misses() > 0 && len(s.channel.sessio
 
 // seemsDead reports whether the outstation has given no sign of life for its last requests, while another on the channel answers.
 func (s *Session) seemsDead() bool {
-	return s.Misses() > 0 && !s.stirred.Load() && slices.ContainsFunc(s.channel.sessions, func(other *Session) bool { return other.Misses() == 0 })
+	return s.Misses() > 0 && !s.stirred.Load() && s.holdsUpOthers()
+}
+
+func (s *Session) holdsUpOthers() bool {
+	return slices.ContainsFunc(s.channel.sessions, func(other *Session) bool { return other != s && other.Misses() == 0 })
 }
 
 // asPoll is onLine for a job that can wait.

@@ -130,6 +130,7 @@ func (p *peer) receive(frame link.Frame) error {
 	switch f.Function {
 	case dnp3.Response:
 		p.stirred.Store(true)
+		p.unclaimed.Add(1)
 		offer(p.responses, f)
 		return nil
 	case dnp3.Unsolicited:

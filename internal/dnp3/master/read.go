@@ -38,6 +38,10 @@ type reading struct {
 	// byClass is set if it is asked for all its points, and not for ranges.
 	byClass bool
 	ignored int
+	// unanswered is set if the last poll was. vain counts those that have kept others waiting for a whole timeout since one was answered, and waited dates the last.
+	unanswered bool
+	vain       int
+	waited     time.Time
 	// absent has when each point was last given in neither way.
 	absent map[dnp3.Point]time.Time
 }
@@ -45,17 +49,28 @@ type reading struct {
 // Read collects the outstation's events, and gives use the present value of each point, before any command can follow.
 // No value comes from an event, or from the lack of one: a point may have a dead band, or report no events at all.
 func (s *Session) Read(ctx context.Context, points []dnp3.Point, use func([]Value)) error {
-	err := s.asPoll(ctx, func(p *peer) error {
+	err := s.asPoll(ctx, func(p *peer) (err error) {
+		r, shared := &p.reading, p.holdsUpOthers()
+		if shared && r.vain >= mostVain && time.Since(r.waited) < seldom {
+			return ErrSilent
+		}
+		// After a poll with no answer, only a late one shows that a whole timeout could help.
+		p.hurried = p.unclaimed.Swap(0) <= 0 && r.unanswered && shared
+		defer func() {
+			r.noteWait(err, shared && !p.hurried)
+			p.hurried = false
+		}()
 		if !p.inStep {
 			if err := p.hail(ctx); err != nil {
 				return err
 			}
 		}
 		values, err := p.gather(ctx, points)
-		if p.reading.note(err); err != nil {
+		if r.note(err); err != nil {
 			return err
 		}
 		use(values)
+		p.hurried = false
 		p.settle(ctx)
 		return nil
 	})
@@ -63,6 +78,14 @@ func (s *Session) Read(ctx context.Context, points []dnp3.Point, use func([]Valu
 		s.indicated.Store(0) // A flag that had stuck may stand for a new restart after this.
 	}
 	return err
+}
+
+func (r *reading) noteWait(err error, heldUpOthers bool) {
+	if r.unanswered = errors.Is(err, ErrSilent); !r.unanswered {
+		r.vain = 0
+	} else if heldUpOthers {
+		r.vain, r.waited = r.vain+1, time.Now()
+	}
 }
 
 func (r *reading) note(err error) {

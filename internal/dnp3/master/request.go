@@ -32,7 +32,7 @@ func (p *peer) hail(ctx context.Context) error {
 		p.sequence += dnp3.Sequences - 1
 	}
 	wait := p.config.Timeout
-	if p.seemsDead() {
+	if p.hurried || p.seemsDead() {
 		wait = min(wait, briefHail)
 	}
 	p.stirred.Store(false)
@@ -46,7 +46,15 @@ func (p *peer) hail(ctx context.Context) error {
 
 // ask sends a request once, and waits a timeout for each fragment of the response.
 func (p *peer) ask(ctx context.Context, function dnp3.Function, objects []byte) (answer, error) {
-	return p.askUntil(ctx, p.deadline(), function, objects)
+	return p.askUntil(ctx, p.patience(), function, objects)
+}
+
+// patience returns until when the next fragment is awaited.
+func (p *peer) patience() time.Time {
+	if p.hurried {
+		return time.Now().Add(min(p.config.Timeout, briefHail))
+	}
+	return p.deadline()
 }
 
 // askUntil is ask for a request that must have left, and had its first fragment, by a deadline.
@@ -72,7 +80,8 @@ func (p *peer) askUntil(ctx context.Context, deadline time.Time, function dnp3.F
 			continue
 		}
 		p.heard()
-		p.sequence, count, deadline = due, count+1, p.deadline()
+		p.unclaimed.Add(-1)
+		p.sequence, count, deadline = due, count+1, p.patience()
 		values, err := p.accept(f)
 		a.indications, a.values, a.objects = a.indications|f.Indications, append(a.values, values...), f.Objects
 		if errors.Is(err, dnp3.ErrUnknownObject) {

@@ -196,3 +196,15 @@ func TestApprovalIsNeitherLargerNorLaterThanItsAskAllows(t *testing.T) {
 	wantRefusal(t, approve(309, 20_001), "the ask is for up to 20 MW")
 	wantRefusal(t, approve(310, 20_000), "not of the last 5m0s")
 }
+
+func TestRenamedRowWhoseContactReadsOtherwiseHasAnotherContact(t *testing.T) {
+	for _, key := range []string{"position", "position_type", "reads_open", "reads_closed", "load"} {
+		body := &manifest.Body{Agents: []manifest.Agent{{Name: "g"}}, Authorities: []manifest.Authority{{Name: "north"}}, Feeders: []manifest.Feeder{
+			{Name: "old", Gateways: []manifest.AgentID{0}, Retired: true},
+			{Name: "new", Gateways: []manifest.AgentID{0}, Points: []manifest.Point{{Key: key, Value: "1"}}},
+		}}
+		if _, _, same := step.NewTable(body, "north").MayReplace("old", 1); same != (key == "load") {
+			t.Errorf("with another %s, the same contact is %v", key, same)
+		}
+	}
+}

@@ -97,10 +97,23 @@ func (t *Table) MayReplace(name string, at int) (may, trip, contact bool) {
 		differs := func(key string) bool { return row.Point(key) != was.Point(key) }
 		if was.Retired && was.Name == name && was.Gateways[0] == row.Gateways[0] {
 			device := !slices.ContainsFunc([]string{"protocol", "address", "unit", "outstation"}, differs)
-			return row.Point("position") != "", device && !differs("trip"), device && !differs("position")
+			return row.Point("position") != "", device && !differs("trip"), device && !slices.ContainsFunc([]string{"position", "position_type", "reads_open", "reads_closed"}, differs)
 		}
 	}
 	return false, false, false
+}
+
+// TakenFrom reports whether a feeder of some name has or has had a row, and is not a gateway's now, in any authority.
+// Once no row at all is left, the gateways' own files govern again.
+func (t *Table) TakenFrom(gateway, name string) (taken bool) {
+	inUse := false
+	for at, f := range t.body.Feeders {
+		if f.Name == name && !f.Retired && slices.Contains(t.Gateways(at), gateway) {
+			return false
+		}
+		taken, inUse = taken || f.Name == name, inUse || !f.Retired
+	}
+	return taken && inUse
 }
 
 // Successor returns the one of those that is not retired, or else the row itself.

@@ -106,6 +106,19 @@ func (o *Output) reopenSheds(v View) {
 	}
 }
 
+// Lacks reports whether the output stands below a level. With no contact, it does unless its coil shows the level,
+// an operator holds it there, or a shed for as much has been in force since some moment. That shed has its own alarms.
+func (o *Output) Lacks(level float64, since time.Time, v View) bool {
+	r := o.Steady(v.Position, v.Now)
+	if o.Sense == Contact || r.Known && r.Level >= level || level <= o.Rest {
+		return r.Known && r.Level < level
+	}
+	hold := o.Hold()
+	return !slices.ContainsFunc(o.Tasks, func(t *Task) bool {
+		return t.asks() && !t.takesBack() && t.To >= level && (t == hold || t.End.After(since) && !o.overtaken(t))
+	})
+}
+
 // readsClosed is true of a breaker that has no contact, since nothing more will be known of it.
 func (o *Output) readsClosed(v View) bool {
 	r := o.Steady(o.position(v), v.Now)

@@ -311,3 +311,55 @@ func TestOutstationThatIsSlowerThanABriefHailIsFoundAgain(t *testing.T) {
 		})
 	}
 }
+
+// heldUpBeside returns the share of a time for which the sound outstation goes unread for over a second, beside one that a fault has made sick.
+func heldUpBeside(t *testing.T, sicken func(*testing.T, *passage)) (share float64) {
+	const lasts = 2 * time.Minute
+	play(t, func(t *testing.T, r *rig) {
+		besideADeadOne(r, "")
+		r.tamper(func(p *passage) {
+			if p.isAnswer && p.line == 11 {
+				sicken(t, p)
+			}
+		})
+		time.Sleep(40 * time.Second)
+		r.take("10 analog 4")
+		time.Sleep(lasts)
+		samples := r.take("10 analog 4")
+		for i, s := range samples[1:] {
+			if gap := s.Taken.Sub(samples[i].Taken); gap > 1500*time.Millisecond {
+				share += gap.Seconds() / lasts.Seconds()
+			}
+		}
+	})
+	return share
+}
+
+func TestOutstationThatAnswersOnlyHailsHoldsUpNoOther(t *testing.T) {
+	if share := heldUpBeside(t, func(_ *testing.T, p *passage) { p.lost = len(p.Data) > 5 }); share > 0 {
+		t.Errorf("the sound one is held up for %.2f of the time", share)
+	}
+}
+
+func answerTooLate(t *testing.T, p *passage) {
+	p.lost, p.From = true, p.line
+	frame := p.Append(nil)
+	go func() {
+		if field.Sleep(t.Context(), 4*time.Second) {
+			_, _ = p.conn.Write(frame) // The driver may have hung up.
+		}
+	}()
+}
+
+func TestOutstationThatAnswersAfterItsTimeoutSeldomHoldsUpAnother(t *testing.T) {
+	if share := heldUpBeside(t, answerTooLate); share > 0.25 {
+		t.Errorf("the sound one is held up for %.2f of the time", share)
+	}
+}
+
+func TestOutstationThatAnswersAfterItsTimeoutHoldsUpNoOther(t *testing.T) {
+	tooltest.ExpectFailure(t, "WG5", "is held up")
+	if share := heldUpBeside(t, answerTooLate); share > 0 {
+		t.Errorf("the sound one is held up for %.2f of the time", share)
+	}
+}
