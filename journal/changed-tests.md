@@ -682,6 +682,7 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `TestFeederThatVersion6CountsAndACrewHasOpenedIsNoPartOfALaterOrder` | `TestUnreleasedFeederThatACrewHasOpenedIsNoPartOfALaterOrder` has the same steps and demands, with today's gateways | As strict for those. It is back for the older ones, as `TestFeederThatVersion7Counts…` |
 | `TestFleetOfVersion6SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` | `TestFleetOfVersion7Switches…` has its whole body, from 90591010 | Stricter: the gateways also move on while all is shed, and must then restore |
 | `TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` | The same successor | As strict for the switch. It also demanded that version 5's permits be left to a crew, which is [EL5](bugs/EL5-upgrade-ends-the-permits.md), and shed once more on the new gateways. Version 7's permits must hold. No test now opens the store of a host that ran version 6 |
+| `TestGatewayWhoseClockIsHoursFastObeysAShed`, the expected failure of IG5 | It must pass, and its bench has voters that tell the time. So have the nights | Stricter. The other tests of clocks keep voters that do not |
 | `TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment` | It became `TestOnlyAStepsTripWaitsForAHungDiskAndOnlyUntilThatPages`. A dispatcher's trip on a hung disk has 2.5 s in place of 0.26 s, and the disk must page | Looser in that time, which is the cost of the fix of [LW3](bugs/LW3-crash-at-a-trip-sheds-one-too-many.md). A sag's trip is judged more strictly. No second reader has checked this row |
 | `TestMessagesWithRoomArriveBehindAFlooderOnThinChains`, the expected failure of [KL2](bugs/KL2-messages-refused-with-room.md) | It has two more seeds, since its five had come to pass by a change of timing. On 14 fresh seeds, 310 owed messages and 14 rounds are missed, and 199 and 20 by 8671e1ed | Stricter: it keeps every old seed. No second reader has checked this row |
 | The console's tests | They wait for the console's port before the browser opens it. One was once refused there, among full cores. They had waited only for the API, which we take for the cause | As strict: no demand changed. No second reader has checked this row |

@@ -31,6 +31,7 @@ A gateway whose clock is set back by over 5 s leaves all that is off to a person
 
 - **First try: end the permits.** Then not even a restore by hand could close, and each feeder needed a close by name. They are now held back, as after a lockout.
 - **Not chosen: to hold closes while the host's clock differs.** The voters' word already stops them under a slow clock, and orders expire under a fast one. It only pages.
+- **Added later: the voters' time.** It stands for a clock that is wrong, so that sheds are obeyed. See [IG5](bugs/IG5-fast-gateway-misses-a-shed-in-silence.md).
 - **Not chosen: a step forward.** It cannot put two orders in the wrong sequence.
 
 ## 5. What differs is unknown

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -19,6 +20,8 @@ type Testimony struct {
 	Unpruned []uint64
 	// Later is set if there is a possible slot after the challenged ones.
 	Later bool
+	// Time is what a quorum's clocks have shown since a challenge of slot 0 alone was made. It is zero for any other, or if they differ.
+	Time time.Time
 }
 
 // NewChallenge returns a question about count slots, with a new nonce. Use it once.
@@ -54,6 +57,7 @@ func (n *Network) Testimony(asked *qmeshv1.Challenge, answers *qmeshv1.Testimoni
 	offsets := quorum.Possible()
 	unpruned, _ := quorum.Unpruned()
 	t := Testimony{Later: offsets.Has(c.Count)}
+	t.Time, _ = quorum.Time()
 	offsets.Remove(c.Count)
 	for offset := range offsets.All() {
 		slot := c.From + uint64(offset)

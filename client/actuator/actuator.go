@@ -102,6 +102,8 @@ type Config struct {
 	CaughtUp func()
 	// CaughtUpWithin, if set, is the longest that CaughtUp waits for the first reading of the slots, whatever that finds. It is for a program that must not stay idle.
 	CaughtUpWithin time.Duration
+	// Vouched, if set, reports whether Now goes by VotersTime at present. The host's clock then ends no order. It must be safe for concurrent use.
+	Vouched func() bool
 	// Log defaults to slog.Default, and Now to time.Now.
 	Log *slog.Logger
 	Now func() time.Time
@@ -242,7 +244,7 @@ func Open(config Config) (*Actuator, error) {
 		waiting: map[uint64]*waiting{}, settled: map[uint64]bool{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
 		readingPast: make(chan struct{}, 1), stuck: make(chan struct{}, 1),
 	}
-	a.clock = force.NewClock(config.Now, a.HostTime)
+	a.clock = force.NewClock(config.Now, a.secondClock)
 	if config.Seen != nil {
 		s.beginBacklog(a.clock.Own())
 	}

@@ -2,10 +2,12 @@ package actuator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
 // clockChecker is a Host that can ask the voters about its clock. Programs' own Hosts need not be.
@@ -70,6 +72,36 @@ func (a *Actuator) BorneOut(opened, expires time.Time) bool {
 }
 
 func fromMs(ms uint64) time.Duration { return time.Duration(min(ms, 1<<40)) * time.Millisecond }
+
+func (a *Actuator) secondClock() time.Time {
+	if a.config.Vouched != nil && a.config.Vouched() {
+		return a.config.Now().Round(0)
+	}
+	return a.HostTime()
+}
+
+// VotersTime returns the present time by the clocks of a quorum, who have signed it for this call. A host can put it forward by under 5 s, and never back.
+func (a *Actuator) VotersTime(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, tally.ClockAllowance)
+	defer cancel()
+	select {
+	case <-a.trusting:
+	case <-ctx.Done():
+		return time.Time{}, errNoHost
+	}
+	asked := time.Now()
+	t, err := a.challenge(ctx, 0, 1)
+	switch took := age(asked); {
+	case err != nil:
+		return time.Time{}, err
+	case took >= tally.ClockAllowance:
+		return time.Time{}, errNoAnswer
+	case t.Time.IsZero():
+		return time.Time{}, errors.New("no quorum of the voters agrees on the time")
+	default:
+		return t.Time.Add(took), nil
+	}
+}
 
 // HostAhead returns how far the host's clock is ahead of the voters', if it has said so.
 func (a *Actuator) HostAhead() time.Duration { return time.Duration(a.hostAhead.Load()) }

@@ -14,7 +14,7 @@ import (
 // clocks reads the time.
 func (g *Gateway) clocks() switchgear.Clocks {
 	c := switchgear.Clocks{Now: time.Now(), Up: g.machine.uptime(), Own: g.clock.Own(), Latest: g.clock.Latest()}
-	if c.Earliest = c.Own; len(g.sources) > 0 {
+	if c.Earliest = c.Own; len(g.sources) > 0 && !g.overruled() {
 		if host := g.hostTime(); !host.IsZero() {
 			c.Earliest = slices.MinFunc([]time.Time{c.Own, host.Add(-g.hostAhead(g.mesh.Authority))}, time.Time.Compare)
 		}
@@ -36,9 +36,9 @@ func (g *Gateway) followClocks() {
 	if booted.Sub(g.state.Booted).Abs() > justNow { // Anything less would only wear the disk.
 		g.state.Booted = booted
 	}
-	if wrong := now.Latest.Sub(now.Earliest) > tally.ClockAllowance; wrong != g.badClock {
+	if wrong := g.overruled() || now.Latest.Sub(now.Earliest) > tally.ClockAllowance; wrong != g.badClock {
 		if g.badClock = wrong; wrong {
-			g.log.Error("this machine's clock, its host's and the voters' differ, so orders may be missed", "own", now.Own, "host", g.hostTime())
+			g.log.Error("this machine's clock, its host's and the voters' differ, so orders may be missed", "own", g.wall().Round(0), "host", g.hostsWord())
 		}
 	}
 	g.voidFarOrders(now)

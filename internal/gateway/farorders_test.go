@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -147,11 +148,58 @@ func TestClocksThatAreSetBackCloseNoReserveTwiceInASag(t *testing.T) {
 }
 
 func TestGatewayWhoseClockIsHoursFastObeysAShed(t *testing.T) {
-	tooltest.ExpectFailure(t, "IG5", `commands "" and alarms "missed"`)
 	onBench(t, meterless, func(b *bench) {
+		b.tellsTime.Store(true)
 		b.offsetClocks(2*time.Hour, 0)
 		b.automatic("shed", "30")
 		b.want(5*second, "trip=1", "")
+	})
+}
+
+func TestGatewayObeysByTheVotersTimeWhicheverClockIsWrongAndPagesForThat(t *testing.T) {
+	for _, off := range [][2]time.Duration{{time.Hour, time.Hour}, {0, time.Hour}, {-time.Minute, 0}, {-time.Minute, -time.Minute}} {
+		onBench(t, meterless, func(b *bench) {
+			b.tellsTime.Store(true)
+			b.offsetClocks(off[0], off[1])
+			b.automatic("shed", "30")
+			if b.want(second, "trip=1", ""); b.g.countAlarms()["bad_clock"] != 1 {
+				t.Error("the clocks do not page:", off)
+			}
+			b.tellsTime.Store(false)
+			b.offsetClocks(0, 0)
+			if b.want(3*second, "", ""); b.g.countAlarms()["bad_clock"] != 0 {
+				t.Error("the clocks still page:", off)
+			}
+		})
+	}
+}
+
+func TestVotersTimeRevivesNoOrderThatHasExpired(t *testing.T) {
+	onBench(t, meterless, func(b *bench) {
+		b.tellsTime.Store(true)
+		b.stop()
+		b.save(b.outcome("", "shed", "30"))
+		b.offsetClocks(time.Hour, time.Hour)
+		b.restart(validFor + 10*second)
+		b.want(10*second, "", missed)
+	})
+}
+
+// toldTime is an authority whose voters' clocks are off.
+type toldTime struct {
+	source
+	off time.Duration
+}
+
+func (s toldTime) VotersTime(context.Context) (time.Time, error) { return time.Now().Add(s.off), nil }
+
+func TestOneAuthorityWithWrongClocksOverrulesNoGateway(t *testing.T) {
+	onBench(t, meterless, func(b *bench) {
+		b.stop()
+		b.g.sources = []source{toldTime{b.site, time.Hour}, toldTime{b.site, 0}}
+		if b.g.heed(b.g.askTheTime(t.Context())); b.g.overruled() {
+			t.Error("it goes by", b.g.now())
+		}
 	})
 }
 

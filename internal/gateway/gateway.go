@@ -94,6 +94,8 @@ type Gateway struct {
 	sources []source
 	wall    func() time.Time
 	clock   *force.Clock
+	// booted is the date of this machine's boot by the voters' clocks, or nil unless they overrule its own or its host's.
+	booted atomic.Pointer[time.Time]
 	asking  singleflight.Group
 	// tripNews is the last wait of an urgent trip.
 	tripNews atomic.Pointer[news]
@@ -287,6 +289,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			Earlier: g.recall, LostSeen: g.lacksPast() || g.feeders[authority].Lacks,
 			CaughtUpWithin: 2 * time.Second, // A shed is proposed only after that.
 			CaughtUp:       func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
+			Now: g.now, Vouched: g.overruled,
 		}
 		obeys := !g.mesh.onlyVotesIn(authority)
 		if f := g.feeders[authority]; !obeys { // Only its own steps wait for it.
@@ -340,7 +343,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 
 // tasks returns all that runs without a host.
 func (g *Gateway) tasks(ask func(context.Context, *question) error) []func(context.Context) {
-	tasks := []func(context.Context){g.observe, func(ctx context.Context) { g.disk.keep(ctx, g.snapshot) }}
+	tasks := []func(context.Context){g.observe, g.keepTime, func(ctx context.Context) { g.disk.keep(ctx, g.snapshot) }}
 	if g.needsPast() {
 		tasks = append(tasks, g.readPast)
 	}
@@ -359,15 +362,6 @@ func (g *Gateway) tasks(ask func(context.Context, *question) error) []func(conte
 		}
 	}
 	return tasks
-}
-
-func (g *Gateway) hostTime() (latest time.Time) {
-	for _, s := range g.sources {
-		if said := s.HostTime(); said.After(latest) {
-			latest = said
-		}
-	}
-	return latest
 }
 
 // persist outlasts a part that cannot start, such as a server whose port is taken.

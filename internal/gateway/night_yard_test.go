@@ -305,6 +305,16 @@ func (s nightSource) Current(ctx context.Context, _ time.Time) error {
 	return ctx.Err()
 }
 
+func (s nightSource) VotersTime(context.Context) (now time.Time, err error) {
+	n := s.yard.night
+	n.with(func() {
+		if now = n.now(); !n.hasQuorum(&s.yard.nightHost) {
+			err = errNoQuorum
+		}
+	})
+	return now, err
+}
+
 func (s nightSource) Confirm(ctx context.Context, since time.Time) error {
 	return s.Current(ctx, since)
 }

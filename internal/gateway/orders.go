@@ -31,6 +31,7 @@ type source interface {
 	PrunedBefore() time.Time
 	Ageless(opened time.Time) bool
 	HostTime() time.Time
+	VotersTime(context.Context) (time.Time, error)
 	HostAhead() time.Duration
 	HandoverWaits() time.Duration
 }

@@ -105,7 +105,7 @@ func (u *wholeUtility) startGateway(y *yard) {
 	}
 	protocols := map[string]func(field.Settings) (field.Device, error){"dnp3": (&driver.Masters{Dial: dial}).New}
 	g := tooltest.Must(loadWith(y.machine.path, slog.New(slog.NewTextHandler(y.machine.bench, nil)), protocols))
-	g.machine = y.machine
+	g.machine, g.wall = y.machine, func() time.Time { return time.Now().Add(time.Duration(y.machine.ownOff.Load())) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { tooltest.Must(0, g.Run(ctx)) })

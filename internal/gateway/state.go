@@ -271,7 +271,7 @@ func (g *Gateway) noteAgent(name string) {
 // start sets the moment from which the gateway answers for its outputs.
 func (g *Gateway) start() {
 	g.started = time.Now()
-	g.clock = force.NewClock(g.wall, g.hostTime)
+	g.clock = force.NewClock(g.now, g.hostTime)
 	for _, p := range g.points {
 		p.sight.good.Taken = g.started
 	}

@@ -49,3 +49,21 @@ func TestDeskHasAllThatWasSavedWhileItsClockWasWrong(t *testing.T) {
 		})
 	}
 }
+
+func TestRealGatewaysWithWrongClocksShedByTheVotersTime(t *testing.T) {
+	tooltest.Slow(t)
+	for _, wrong := range []time.Duration{2 * time.Hour, -time.Minute} {
+		hosttest.Test(t, func(t *testing.T) {
+			u := newUtilityOf(t, 3, 20, 0)
+			for _, y := range u.yards {
+				y.machine.ownOff.Store(int64(wrong))
+			}
+			time.Sleep(3 * time.Second)
+			tooltest.Must(0, u.order(0, 5))
+			time.Sleep(3 * time.Second)
+			if u.judge(); u.trips != 1 {
+				t.Errorf("with clocks %v ahead there are %d trips\n%s", wrong, u.trips, u.yards[0].machine.logged())
+			}
+		})
+	}
+}

@@ -1,16 +1,18 @@
 # IG5: a gateway whose clock was hours fast missed a shed in silence
 
-State: partly fixed
+State: fixed
 
-Known issue (breaker): A gateway whose own clock is fast by more than an order's validity obeys no shed. It pages for the clock, and for each shed.
-
-Found by a model-run test of the gateway, on real hosts.
+Found by a model-run test of the gateway, on real hosts. A later one found the mirror, WG7: a gateway whose clock was a minute slow paged, and never tripped.
 
 - **How it showed.** It tripped nothing, and did not page. At 50 minutes it paged.
-- **Cause.** The hour after which an alarm ends was counted by its own clock.
-- **Fix.** [Rule 4](../five-rules.md#4-a-wrong-clock-stops-closes). The hour goes by the earliest clock, and `bad_clock` pages before any order.
-- **Test.** `TestGatewayWhoseClockIsHoursFastPagesForItAndForEachShed`
-- **What is left.** The shed is still not carried out. `TestGatewayWhoseClockIsHoursFastObeysAShed` is expected to fail.
-- **The two runs.** The gateway's clock is two hours fast, and its host gives a fresh shed. Or its clock is right, and its host gives a shed of two hours ago, and that time. The gateway gets the same bytes, and only the first wants a trip.
-- **Tried.** To go by the host's clock alone. The gateway then trips, and `TestOrderComesOnceOneClockThatBeganAheadIsRight` fails: an order is handed over on the host's word.
-- **Not tried.** The voters' answer to a gateway's challenge is fresh, and has no date. A quorum's signed dates would part the runs. That changes the testimony, and every use of the gateway's clock.
+- **Cause.** The hour after which an alarm ends was counted by its own clock. So was each order's validity.
+- **The two runs.** The gateway's clock is two hours fast, and its host gives a fresh shed. Or its clock is right, and its host gives a shed of two hours ago, and that time. Only a word that the host cannot make or repeat parts them.
+- **Fix.** `bad_clock` pages before any order, by [rule 4](../five-rules.md#4-a-wrong-clock-stops-closes). A gateway whose clocks differ, or that gets an order which is dated ahead, has the voters sign their time under its nonce.
+  If a quorum agrees within 5 s, and no other authority of the gateway says otherwise, that time stands for both this machine's and its host's. It runs on by the time since the boot, until those agree with it again. `bad_clock` goes on paging.
+- **Tests.** `TestGatewayWhoseClockIsHoursFastObeysAShed`, `TestRealGatewaysWithWrongClocksShedByTheVotersTime`, `TestGatewayObeysByTheVotersTimeWhicheverClockIsWrongAndPagesForThat`.
+  `TestOnlyAQuorumThatAgreesTellsTheTime`, `TestVotersTimeRevivesNoOrderThatHasExpired` and `TestOneAuthorityWithWrongClocksOverrulesNoGateway` guard it. With no answer it still pages: `TestGatewayWhoseClockIsHoursFastPagesForItAndForEachShed`.
+- **Cost.** A challenge of slot 0 alone now has another answer. Such a gateway asks at once, and then after pauses that grow from 2 to 30 s, each time for a signature of every voter. One whose clocks agree asks nothing.
+  To go back from a fast clock is a step back like any other, so what was off by then takes a person.
+- **Limits.** It needs a quorum of version 8 in reach, and an answer within 5 s. A gateway that was down while its voters' clocks were all set back can trip for an order that it missed, if that is in force by their new time.
+- **What failed.** To go by the host's clock alone. `TestOrderComesOnceOneClockThatBeganAheadIsRight` then fails: an order is handed over on the host's word.
+- **Not chosen.** The median of whoever answers, which the liars and one honest wrong clock could set. A date in every testimony, which gateways of version 7 could not read.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Switching): If a gateway's host boots among neighbours with fast clocks, and the voters have booted too, it may page and obey no shed until the clocks agree.
+Known issue (Switching): A program behind `qmesh orders` or the actuator may get no order while its host has booted among neighbours with fast clocks, and the voters have booted too. It is told.
 
 - **Found by** a model-run test of the gateway. Version 3 did not have it.
 - **How it showed.** The host's only two neighbours went 2 min ahead. A new shed was `missed`, as if it had expired.
@@ -24,5 +24,7 @@ Test: `TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt
 The two runs: this host and the voters boot with true clocks, and its neighbours are an hour ahead. Or those clocks stood for an hour, and the neighbours are right. All dates and uptimes are the same, and an order from just before the boot is in force only in the first.
 `TestOutsiderAmongFastRelaysKeepsItsTrueTimeThoughTheVotersHaveBooted` is expected to fail.
 
-**Not yet tried.** A second reading names a further fix: to obey an order whose slot is above the newest that a quorum has named since the boot.
-No call gives that slot: a host outside the electorate has it from one reporter, and listings end at its present. It needs a new question to the voters, and a clock for each authority in the gateway.
+**Version 8** ends it for gateways. One whose host's time differs from its own goes by [the voters' signed time](IG5-fast-gateway-misses-a-shed-in-silence.md), and obeys every new shed. An order from before all had booted stays out of force in both runs, as in [FG18](FG18-slow-clock-revives.md).
+Tests: `TestGatewayObeysByTheVotersTimeWhicheverClockIsWrongAndPagesForThat`, `TestHostsClockEndsNoOrderWhileTheVotersVouchForThePrograms`. The fast relays themselves were not run again on real hosts.
+
+**What is left.** The host still says the wrong time. Other programs go by that, unless they use `VotersTime` and `Config.Vouched` themselves. `qmesh orders` does not: its readers check each expiry by this machine's clock.

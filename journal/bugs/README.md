@@ -1122,7 +1122,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IG2](IG2-restore-of-another-authority-hides-a-sag.md) | A restore of an authority that the proposer does not obey hid a sag | fixed |
 | [IG3](IG3-feeder-closed-near-the-threshold-is-never-shed.md) | A feeder that was closed near the threshold was never shed again | fixed |
 | [IG4](IG4-page-ends-in-mid-sag-with-no-meter.md) | With no meter, the page for a reclosed feeder ended in mid-sag | fixed |
-| [IG5](IG5-fast-gateway-misses-a-shed-in-silence.md) | A gateway whose clock was hours fast missed a shed in silence | partly fixed |
+| [IG5](IG5-fast-gateway-misses-a-shed-in-silence.md) | A gateway whose clock was hours fast missed a shed in silence | fixed |
 | [IG6](IG6-restart-after-fast-clocks-misses-a-shed.md) | A gateway that restarted after a spell of fast clocks missed a shed in silence | fixed |
 | [IG7](IG7-restore-closes-just-after-the-gateways-own-sag.md) | A restore closed a second after the gateway's own sag | fixed |
 | [IG8](IG8-clocks-set-back-close-a-reserve-twice.md) | Clocks that were set back closed a reserve twice in a sag | fixed |
@@ -1253,6 +1253,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WG4](WG4-renamed-feeder-with-an-inverted-contact-reads-closed.md) | A shed feeder that was renamed, and whose contact was inverted, read closed | fixed |
 | [WG5](WG5-half-dead-outstation-holds-up-its-neighbour.md) | A half-dead DNP3 outstation held up its neighbour | partly fixed |
 | [WG6](WG6-breaker-with-no-contact-is-not-shed-in-silence.md) | A breaker with no contact stayed closed in a sag, and nothing paged | fixed |
+| [WG7](WG7-slow-clock-stops-a-sags-trip.md) | A gateway whose clock was slow never tripped in a sag | fixed |
 | [WG8](WG8-acknowledge-hides-the-next-close-onto-a-fault.md) | An acknowledgement hid the next close onto a fault | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |

@@ -1,6 +1,9 @@
 package tally
 
 import (
+	"slices"
+	"time"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/signing"
@@ -45,6 +48,9 @@ func ReadChallenge(r *wire.Reader) Challenge {
 // Valid reports whether it names 1 to MaxChallenged slots, all of which a calendar could hold.
 func (c Challenge) Valid() bool { return c.Count >= 1 && c.Count <= MaxChallenged && c.From < 1<<63 }
 
+// AsksTime reports whether it names only slot 0, which no round has. The voters answer that with their clocks.
+func (c Challenge) AsksTime() bool { return c.From == 0 && c.Count == 1 }
+
 // Testimony is one voter's answer. It repeats the whole challenge, or a host could put another question under the agent's nonce.
 type Testimony struct {
 	Challenge
@@ -54,12 +60,17 @@ type Testimony struct {
 	Possible wire.Bits
 	// Pruned holds those of them that are there only because they are archived. No mark passes a tally that is in force.
 	Pruned wire.Bits
+	// Date is the voter's, if the challenge asks for the time. Such an answer rules out no slot.
+	Date time.Time
 }
 
 // Put appends the body of the statement.
 func (t Testimony) Put(w *wire.Writer) {
 	t.Challenge.Put(w)
-	w.Uint(t.Term)
+	if w.Uint(t.Term); t.AsksTime() {
+		w.Int(t.Date.UnixMilli())
+		return
+	}
 	w.Bytes(t.Possible)
 	if t.Pruned.Count() > 0 {
 		w.Bytes(t.Pruned)
@@ -68,8 +79,16 @@ func (t Testimony) Put(w *wire.Writer) {
 
 func readTestimony(r *wire.Reader) Testimony {
 	c := ReadChallenge(r)
-	t := Testimony{Challenge: c, Term: r.Uint(), Possible: r.Bits(c.Count + 1)}
-	if r.Left() > 0 {
+	t := Testimony{Challenge: c, Term: r.Uint()}
+	if c.AsksTime() {
+		if t.Date = time.UnixMilli(r.Int()); t.Date.UnixMilli() <= 0 { // An earlier release's empty list reads so.
+			r.Fail("no date")
+		}
+		t.Possible.Add(0)
+		t.Possible.Add(1)
+		return t
+	}
+	if t.Possible = r.Bits(c.Count + 1); r.Left() > 0 {
 		if t.Pruned = r.Bits(c.Count + 1); t.Pruned.Count() == 0 {
 			r.Fail("an empty list of pruned slots")
 		}
@@ -140,6 +159,24 @@ type Panel struct {
 	count      int
 	heard      wire.Bits
 	answers    []Testimony // By member.
+}
+
+// Time returns the middle date of a quorum whose dates lie within ClockAllowance, if there is one. Only such voters can save a round together.
+func (p *Panel) Time() (date time.Time, agreed bool) {
+	members := slices.SortedFunc(p.heard.All(), func(a, b int) int { return p.answers[a].Date.Compare(p.answers[b].Date) })
+	for first, earliest := range members {
+		var near wire.Bits
+		for _, member := range members[first:] {
+			if p.answers[member].Date.Sub(p.answers[earliest].Date) <= ClockAllowance {
+				near.Add(member)
+			}
+		}
+		if p.electorate.IsQuorum(near) {
+			date = p.answers[members[first+near.Count()/2]].Date
+			return date, !date.IsZero()
+		}
+	}
+	return time.Time{}, false
 }
 
 // Possible returns the offsets of the slots that no quorum has ruled out. A saved tally's is among them: a quorum has

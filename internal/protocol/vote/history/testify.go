@@ -36,7 +36,11 @@ func (h *History) Challenge(c tally.Challenge, patience time.Duration, done func
 	patient, due := true, false
 	look := func() {
 		if due = false; !survey.stopped && hearing.Quorum() != nil {
-			if _, final := hearing.Quorum().Unpruned(); final || !patient {
+			_, final := hearing.Quorum().Unpruned()
+			if c.AsksTime() {
+				_, final = hearing.Quorum().Time()
+			}
+			if final || !patient {
 				finish()
 			}
 		}
@@ -86,6 +90,10 @@ func (l *Log) onChallenge(r *wire.Reader, answer func([]byte)) {
 
 func (l *Log) testify(c tally.Challenge) tally.Testimony {
 	t := tally.Testimony{Challenge: c, Term: l.judge.TermAt(l.id, endOfTime)}
+	if c.AsksTime() {
+		t.Date = l.env.Wall()
+		return t
+	}
 	// The agent's clock may be slow, so the answer reaches to this host's present at least.
 	named, present := c.From+uint64(c.Count), l.present()
 	span := Span{From: c.From, Below: max(named, present+1)}
