@@ -179,7 +179,8 @@ type Actuator struct {
 	// schedule is of network, and refusal is why the host's manifests were last refused.
 	schedule verify.Schedule
 	refusal  error
-	hostName string
+	// agent is the one that reads, and hostName what its host calls itself.
+	agent, hostName string
 	// followed is how far the stream has got.
 	followed followed
 	// greeted is when the host last said who it is. Any other call may be waiting for the mesh.
@@ -239,7 +240,7 @@ func Open(config Config) (*Actuator, error) {
 		}
 	}
 	a := &Actuator{
-		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1), catchingUp: make(chan struct{}, 1),
+		config: config, agent: config.Agent, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1), catchingUp: make(chan struct{}, 1),
 		found: make(chan struct{}, 1), reread: make(chan struct{}, 1), gap: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
 		waiting: map[uint64]*waiting{}, settled: map[uint64]bool{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
 		readingPast: make(chan struct{}, 1), stuck: make(chan struct{}, 1),

@@ -17,6 +17,13 @@ func (a *Actuator) Lag() time.Duration {
 	return a.readingLag()
 }
 
+// NameAgent gives Config.Agent later, for a program that learns its name as it runs.
+func (a *Actuator) NameAgent(name string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.agent, a.lines = name, lines{}
+}
+
 // readingLag is two round trips, and the turns of the other questions that the host may be asking. It needs a.mu.
 // It goes by the name that the host gives, so no close rests on it.
 func (a *Actuator) readingLag() time.Duration {
@@ -25,7 +32,7 @@ func (a *Actuator) readingLag() time.Duration {
 		if l.manifest == a.network.Manifest() {
 			lag = min(lag, l.lag)
 		}
-		*l = lines{a.hostName, a.network.Manifest(), lag, min(lag, a.lagAt(a.network.HostOf(a.config.Agent)))}
+		*l = lines{a.hostName, a.network.Manifest(), lag, min(lag, a.lagAt(a.network.HostOf(a.agent)))}
 	}
 	return a.lines.lag
 }

@@ -21,8 +21,8 @@ func TestSlowWordOfTheVotersCountsOnlyForAnAgentThatTheManifestPutsFarAway(t *te
 	draft.SetTerms(h.first.Latest())
 	draft.Sign(keys.Standard.NewSigner(h.operator.Signing))
 	chain := tooltest.Must(h.first.Extend(draft.Encode()))
-	for _, c := range [][2]string{{"e", "e"}, {"a", "e"}, {"e", "a"}, {"e", ""}} {
-		first, agent := c[0], c[1]
+	for _, c := range [][3]string{{"e", "e"}, {"a", "e"}, {"e", "a"}, {"e", ""}, {"e", "", "e"}} {
+		first, agent, namedLater := c[0], c[1], c[2]
 		synctest.Test(t, func(t *testing.T) {
 			s := newTicking(t, h)
 			s.host, s.manifests, s.listed, s.takes = first, chain.Files(), []*client.Result{h.older}, 2500*time.Millisecond
@@ -33,6 +33,10 @@ func TestSlowWordOfTheVotersCountsOnlyForAnAgentThatTheManifestPutsFarAway(t *te
 			s.agent = agent
 			r := s.start()
 			time.Sleep(20 * time.Second)
+			if namedLater != "" {
+				agent = namedLater
+				r.NameAgent(agent)
+			}
 			s.with(func() { s.host = "e" })
 			time.Sleep(2 * time.Second)
 			if err := r.Confirm(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != (first == "e" && agent == "e") {

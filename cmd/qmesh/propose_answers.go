@@ -242,8 +242,9 @@ func effectOf(b *report.Breaker, order *client.Result) effect {
 	}
 	if doneWithoutContact := b.Position == report.Unknown && o.Stage == report.Done; b.Position != o.Wants && !doneWithoutContact {
 		its.unmet = fmt.Sprintf("is not seen %s: %s", o.Wants, cmp.Or(b.Why, "its command is "+string(o.Stage)))
-		its.moving = o.Stage == report.Due || o.Stage == report.Sent
+		its.moving = o.Stage == report.Due
 	}
+	its.moving = its.moving || o.Stage == report.Sent && (its.unmet != "" || o.Wants == report.Closed) // A close may not hold.
 	return its
 }
 

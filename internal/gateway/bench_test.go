@@ -161,6 +161,8 @@ type site struct {
 	diskDelay time.Duration
 	// ownOff and hostOff are the errors of the gateway's clock and its host's.
 	ownOff, hostOff atomic.Int64
+	// named is the agent that its actuators were last told of.
+	named atomic.Pointer[string]
 	// tellsTime is set if the voters' signed time reaches it.
 	tellsTime atomic.Bool
 	// loweredCap is how long orders last by the newest manifest, unless it is 0.
@@ -391,6 +393,8 @@ func (s *site) HostTime() time.Time                { return time.Now().Add(time.
 func (s *site) HostAhead() time.Duration           { return max(0, time.Duration(s.hostOff.Load())) }
 func (s *site) boot() string                       { return s.booted.String() }
 func (s *site) uptime() time.Duration              { return time.Since(s.booted) }
+
+func (s *site) NameAgent(name string) { s.named.Store(&name) }
 
 func (s *site) VotersTime(context.Context) (time.Time, error) {
 	if !s.tellsTime.Load() {

@@ -96,7 +96,7 @@ type Gateway struct {
 	clock   *force.Clock
 	// booted is the date of this machine's boot by the voters' clocks, or nil unless they overrule its own or its host's.
 	booted atomic.Pointer[time.Time]
-	asking  singleflight.Group
+	asking singleflight.Group
 	// tripNews is the last wait of an urgent trip.
 	tripNews atomic.Pointer[news]
 	// unread counts the authorities whose orders have not been read since the start. Any of them may have met the need, so nothing is proposed.
@@ -284,7 +284,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			file = "orders-" + url.QueryEscape(authority) + ".state"
 		}
 		config := actuator.Config{
-			Host: g.agent, Agent: g.mesh.Closer, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
+			Host: g.agent, Agent: g.trustedName(), Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Unconfirmed: g.takeUnconfirmed, Stray: g.noteStray, Missed: func(actuator.Order) {},
 			Earlier: g.recall, LostSeen: g.lacksPast() || g.feeders[authority].Lacks,
 			CaughtUpWithin: 2 * time.Second, // A shed is proposed only after that.

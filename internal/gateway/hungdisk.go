@@ -18,6 +18,8 @@ var errHungDisk = errors.New("the state's folder has not answered since the star
 // which trips, pages and closes nothing. Once the disk answers it starts anew, with its state.
 func (g *Gateway) Serve(ctx context.Context, path string) error {
 	folder := g.mesh.State
+	ctx, stop := g.untilTheDiskAnswers(ctx, folder)
+	defer stop()
 	hanging, answer := context.WithCancel(ctx)
 	defer answer()
 	go func() {
@@ -45,6 +47,24 @@ func (g *Gateway) Serve(ctx context.Context, path string) error {
 	}
 	g.renewStamp() // The state lacks the trips that have left meanwhile, so it must not pass for the last.
 	return g.Run(ctx)
+}
+
+// untilTheDiskAnswers puts off a stop. A process cannot end while its disk hangs, and no other can take its place, so it goes on tripping.
+func (g *Gateway) untilTheDiskAnswers(ctx context.Context, folder string) (context.Context, context.CancelFunc) {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		select {
+		case <-ctx.Done():
+			slow := time.AfterFunc(slowSave, func() {
+				g.log.Error("the disk hangs, so the gateway cannot stop, and trips until it answers", "folder", folder)
+			})
+			visit(folder)
+			slow.Stop()
+			stop()
+		case <-running.Done():
+		}
+	}()
+	return running, stop
 }
 
 // visit reads and writes in a folder as a start does. It only shows whether that ends: the start reports the errors.

@@ -162,3 +162,22 @@ func TestShedFeederIsCalledUnclosableWhileItsGatewaysDiskOrMeterFails(t *testing
 		})
 	}
 }
+
+func TestCloseByNameIsReportedDoneOnlyOnceItHasHeld(t *testing.T) {
+	for _, opensAfter := range []time.Duration{150 * time.Millisecond, 600 * time.Millisecond, time.Hour} {
+		onTable(t, tabled, func(b *bench) {
+			b.set("position", 1)
+			defer time.AfterFunc(opensAfter, func() { b.with(func() { b.move("position", 1) }) }).Stop()
+			b.byName(step.Close)
+			done := false
+			for range 60 {
+				time.Sleep(50 * time.Millisecond)
+				r := b.reported()
+				done = done || r.Position == report.Closed && r.Order.Stage == report.Done
+			}
+			if done != (opensAfter == time.Hour) || len(b.sent()) != 1 {
+				t.Errorf("it opens again %v after %q, and was called closed for good: %v", opensAfter, b.sent(), done)
+			}
+		})
+	}
+}

@@ -33,6 +33,7 @@ type source interface {
 	HostTime() time.Time
 	VotersTime(context.Context) (time.Time, error)
 	HostAhead() time.Duration
+	NameAgent(string)
 	HandoverWaits() time.Duration
 }
 

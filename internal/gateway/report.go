@@ -284,7 +284,7 @@ func (g *Gateway) owesPart(t *switchgear.Task) bool {
 func (g *Gateway) unsetParts(level *output) (parts []report.Level) {
 	for _, t := range level.Tasks {
 		if g.owesPart(t) && t.Stage != switchgear.Done {
-			parts = append(parts, report.Level{Name: level.name, Authority: t.Authority, Stage: partOf(t).Stage})
+			parts = append(parts, report.Level{Name: level.name, Authority: t.Authority, Stage: level.partOf(t).Stage})
 		}
 	}
 	return parts
@@ -314,7 +314,7 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 		b.NeedsNewOrder = g.unclosable(o, standing.Began)
 	}
 	if t, c := o.before.task, o.before.course; t != nil {
-		part := partOf(t)
+		part := o.partOf(t)
 		part.Before, part.MWBefore, part.Took, part.Undone = c.Before, c.MW, c.Took, c.Undone
 		part.Waits = t.Kind == switchgear.Shed && !o.standby && o.InLine(t, g.clocks())
 		part.PutsBack, part.CameBack = t.EndsEvent && t.Kind == switchgear.Shed, o.CameBack(t, o.Steady(o.reading(), time.Now()))
@@ -322,14 +322,17 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 	}
 	for _, t := range o.Tasks {
 		if (g.owesPart(t) || t.Directive && !t.Over) && t != o.before.task {
-			b.ByHand = append(b.ByHand, partOf(t))
+			b.ByHand = append(b.ByHand, o.partOf(t))
 		}
 	}
 	return b
 }
 
-func partOf(t *switchgear.Task) report.Order {
+func (o *output) partOf(t *switchgear.Task) report.Order {
 	stages := map[switchgear.Stage]report.Stage{switchgear.Due: report.Due, switchgear.Sent: report.Sent, switchgear.Done: report.Done, switchgear.Barred: report.Barred}
+	if o.Settling(t, o.reading(), time.Now()) {
+		stages[switchgear.Done] = report.Sent
+	}
 	return report.Order{Authority: t.Authority, Slot: t.Slot, ID: t.ID, Wants: positionAt(t.To), Stage: stages[t.Stage], Before: report.Unknown}
 }
 

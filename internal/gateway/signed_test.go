@@ -64,3 +64,12 @@ func TestCloseLeavesThoughBothItsDeviceAndTheVotersAreFarAway(t *testing.T) {
 		b.want(5*second, "shut=1", "")
 	})
 }
+
+func TestGatewayWithNoCloserTellsItsActuatorsItsOwnName(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		s := b.addAgent("remote", strings.Replace(stationTables, `closer = "site",`, "", 1)+shedHead)
+		if name := s.named.Load(); name == nil || *name != "remote" {
+			t.Error("they allow for no slow line of its own")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -263,10 +264,16 @@ func (g *Gateway) noteAgent(name string) {
 			if g.state.Agent = name; g.standsBy() {
 				g.stepBack()
 			}
+			for _, s := range g.sources {
+				s.NameAgent(g.trustedName())
+			}
 			g.enterSteps()
 		}
 	})
 }
+
+// trustedName is the closer's. A file that has none takes only closes by name, and those go by the name that the gateway has stored.
+func (g *Gateway) trustedName() string { return cmp.Or(g.mesh.Closer, g.state.Agent) }
 
 // start sets the moment from which the gateway answers for its outputs.
 func (g *Gateway) start() {

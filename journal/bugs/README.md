@@ -1255,6 +1255,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WG6](WG6-breaker-with-no-contact-is-not-shed-in-silence.md) | A breaker with no contact stayed closed in a sag, and nothing paged | fixed |
 | [WG7](WG7-slow-clock-stops-a-sags-trip.md) | A gateway whose clock was slow never tripped in a sag | fixed |
 | [WG8](WG8-acknowledge-hides-the-next-close-onto-a-fault.md) | An acknowledgement hid the next close onto a fault | fixed |
+| [WG9](WG9-close-onto-a-fault-exits-0.md) | `qmesh close` exited with 0 after protection had opened the breaker again | fixed |
+| [WG10](WG10-stop-on-a-hung-disk-ends-all-trips.md) | A stop on a hung disk ended all tripping, and not the process | fixed |
+| [WG11](WG11-far-gateway-with-no-closer-takes-no-close.md) | A distant gateway whose file named no closer took no close by name | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |
 | [LO3](LO3-revocation-in-a-waiting-handover-stops-voting.md) | A revocation in a waiting handover stopped the voting, unrefused | fixed |

@@ -8,6 +8,9 @@ import (
 // usualAge is the oldest that a reading is on a sound line.
 const usualAge = 2 * time.Second
 
+// protectionTakes is how long a breaker that has closed onto a fault is expected to stay so.
+const protectionTakes = 750 * time.Millisecond
+
 // move is a command that may have been carried out, and that no reading has yet shown to have worked or failed.
 type move struct {
 	task   *Task
@@ -48,6 +51,13 @@ func (o *Output) Steady(r Reading, now time.Time) Reading {
 		r.Level = a.Level
 	}
 	return r
+}
+
+// Settling reports whether a close by name has shown too lately to be called done. Protection may yet open the breaker, and Steady may hide that it has.
+func (o *Output) Settling(t *Task, r Reading, now time.Time) bool {
+	closed := o.Sense == Contact && r.Known && o.Steady(r, now).Level == Closed
+	held := r.Level == Closed && now.Sub(r.Turned) >= protectionTakes && r.Taken.Sub(r.Turned) >= bounceFor
+	return t.closesByHand() && t.Stage == Done && o.last.task == t && now.Sub(o.last.ended) < BlindFor && closed && !held
 }
 
 // lowering reports whether the last command was a close, which the reading may be too old to show.
