@@ -66,7 +66,7 @@ func (p *post) tend(ctx context.Context) {
 }
 
 // enact has a directive saved, and gives it its slot. It tries again while rounds fail, or voters are starting.
-// A recap gets no second round for that, since nobody has asked for it.
+// A recap or an inherited hold gets no second round for that, since nobody has asked for it.
 func (p *post) enact(ctx context.Context, dispatcher string, given *step.Directive) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, decideWithin)
 	defer cancel()
@@ -85,7 +85,7 @@ func (p *post) enact(ctx context.Context, dispatcher string, given *step.Directi
 		} else if err == nil {
 			err = notAgreed(result)
 		}
-		if again = errors.Is(err, errRoundFailed) || errors.Is(err, errAbstained) && given.Do != step.Recap; again {
+		if again = errors.Is(err, errRoundFailed) || errors.Is(err, errAbstained) && given.Do != step.Recap && given.Do != step.Inherited; again {
 			pause(ctx, lookEvery)
 		}
 	}

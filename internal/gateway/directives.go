@@ -226,7 +226,7 @@ func (g *Gateway) chooseOnDirective(m *client.Motion) (string, error) {
 	if f == nil || f.table == nil {
 		return "", fmt.Errorf("the feeder table of %q has not been read", m.GetAuthority())
 	}
-	if d.Do == step.Open && (g.unread.Load() > 0 || f.unread.Load()) {
+	if d.Holds() && (g.unread.Load() > 0 || f.unread.Load()) {
 		return "", fmt.Errorf("the earlier steps of %q have not been read", m.GetAuthority())
 	}
 	if why := f.table.VoteOnDirective(d, &f.ledger, g.sureOf(m.GetAuthority())); why != nil {

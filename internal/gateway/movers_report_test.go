@@ -114,6 +114,29 @@ func TestBreakerThatIsOpenByNameStaysSoAtAGatewayThatLosesItsStateAndItsOldAutho
 	})
 }
 
+func TestInheritedHoldTripsNothingAndOutlastsALostState(t *testing.T) {
+	tooltest.Slow(t)
+	onMovedReserve(t, func(b *bench) {
+		b.forget()
+		b.with(func() { b.past = nil })
+		b.byName(step.Inherited)
+		b.replace()
+		time.Sleep(20 * second)
+		b.automatic("shed", "30")
+		if time.Sleep(validFor + second); len(b.sent()) > 0 {
+			t.Fatalf("it has sent %q", b.sent())
+		}
+		b.byName(step.Close)
+		if time.Sleep(15 * second); !slices.Equal(b.sent(), []string{"shut=1"}) || len(b.closedWords()) != 1 {
+			t.Errorf("it has sent %q, and gives the words %v", b.sent(), b.closedWords())
+		}
+	})
+	onTable(t, tabled, func(b *bench) {
+		b.byName(step.Inherited)
+		b.want(validFor, "", "")
+	})
+}
+
 func TestCloseByNameIsNotDoneAfterARestartWhileAnExpiredTripHasNeverShown(t *testing.T) {
 	tooltest.Slow(t)
 	onTable(t, tabled, func(b *bench) {
@@ -147,6 +170,7 @@ func TestShedFeederIsCalledUnclosableWhileItsGatewaysDiskOrMeterFails(t *testing
 		"a full disk":  func(b *bench) { b.diskError = errFull },
 		"a hung disk":  func(b *bench) { b.diskDelay = 5 * second },
 		"a dead meter": func(b *bench) { b.values["frequency"] = 0 },
+		"no orders":    func(b *bench) { b.g.shown.Store(&map[string]float64{"blind": 1}) },
 	} {
 		onTable(t, dualUse, func(b *bench) {
 			b.rotate(ours)
@@ -156,6 +180,7 @@ func TestShedFeederIsCalledUnclosableWhileItsGatewaysDiskOrMeterFails(t *testing
 				t.Errorf("with %s it reports %+v", name, b.reported())
 			}
 			b.with(func() { b.diskError, b.diskDelay, b.values["frequency"] = nil, 0, 50 })
+			b.g.shown.Store(nil)
 			if time.Sleep(4 * second); b.reported().CannotClose != "" {
 				t.Errorf("after %s it reports %+v", name, b.reported())
 			}

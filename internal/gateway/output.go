@@ -163,13 +163,15 @@ func (g *Gateway) unclosable(o *output, began time.Time) string {
 		return ""
 	}
 	_, unread := readSag(g.sagQuestions(o.subject))
-	switch fault := o.fault(); {
+	switch fault, health := o.fault(), g.shown.Load(); {
 	case fault != nil:
 		return fault.Error()
 	case g.disk.unwritable():
 		return "its gateway's disk cannot record a close"
 	case unread != nil:
 		return "its gateway's meter cannot be read, so there may be a sag"
+	case health != nil && (*health)["blind"] > 0:
+		return "its gateway cannot read the orders of an authority that it obeys"
 	}
 	return ""
 }

@@ -53,9 +53,9 @@ func (g *Gateway) recall(outcomes []*verify.Outcome) {
 	g.enterSteps()
 }
 
-// recount has a step's trips count against the limit again, if the count was lost with the state. No word could end those of a step that is dated ahead.
+// recount has a step's trips count against the limit again, if the count was lost with the state, or is out of date. No word could end those of a step that is dated ahead.
 func (g *Gateway) recount(o *verify.Outcome) {
-	if m, is := o.Step(); is && g.stateIsNew && o.Opened.Before(g.clock.Began()) {
+	if m, is := o.Step(); is && (g.stateIsNew || g.feeders[o.Authority].Lacks) && o.Opened.Before(g.clock.Began()) {
 		s := g.sourceOf(o.Authority)
 		g.feeders[o.Authority].ledger.Recall(m, s.FeedersAt(o.Opened), s.Feeders())
 	}

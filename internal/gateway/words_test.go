@@ -174,3 +174,22 @@ func TestThiefWhoseClosesAreBlockedOpensNoMoreThanItsLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestVoterThatRestartsWhileItReadsTheHistoryCountsTheRest(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.sign(func(f *manifest.Feeder) { f.UsualKW = 30_000 })
+		b.turnOff()
+		b.renew()
+		b.stop()
+		time.Sleep(2 * time.Hour)
+		next := b.stepOf(2, []int{theirs}, nil)
+		b.with(func() { b.past, b.saved, b.pastUnread = b.saved, nil, true })
+		b.replace()
+		time.Sleep(2 * second)
+		b.with(func() { b.pastUnread = false })
+		b.restart(0)
+		if time.Sleep(2 * second); b.voteOn(next) != step.Hold {
+			t.Error("it lets the limit be passed")
+		}
+	})
+}

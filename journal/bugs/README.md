@@ -1088,7 +1088,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IC7](IC7-outgoing-opener-loses-its-floods.md) | An outgoing opener lost most rounds while a handover waited | fixed |
 | [ID1](ID1-failed-close-frees-a-feeder.md) | A close by name that never left let a restore undo an order | fixed |
 | [ID2](ID2-hold-is-lost-with-a-change-of-authority.md) | A reserve that was open by name closed after a change of authority | fixed |
-| [ID2b](ID2b-moved-hold-is-lost-with-the-state.md) | A hold that has moved with its feeder is lost with its gateway's state | open |
+| [ID2b](ID2b-moved-hold-is-lost-with-the-state.md) | A hold that has moved with its feeder is lost with its gateway's state | partly fixed |
 | [ID3](ID3-returning-host-trips-a-closed-feeder.md) | A returning host tripped a feeder that a person had closed | fixed |
 | [ID4](ID4-order-opens-more-after-scada.md) | An order opened one more feeder after SCADA had taken over | fixed |
 | [ID5](ID5-spared-feeder-that-cannot-close.md) | Sparing a feeder that could not close shed one too many | fixed |

@@ -68,6 +68,8 @@ type Desk struct {
 	// told is by agent. recapped and carriedWords are when such a directive was last tried. Since outvoted, most gateways say that one has ended.
 	told                             map[string]told
 	recapped, carriedWords, outvoted time.Time
+	// inherited is when each feeder's hold from another authority was last looked into.
+	inherited map[int]time.Time
 
 	ledger step.Ledger
 	// recent holds the newest steps that the table allows, by rising slot.
@@ -128,6 +130,7 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 	return &Desk{
 		Memory: memory, Table: table, Dispatchers: dispatchers, ledger: step.Ledger{Board: memory.Board}, PastRead: upgraded,
 		reports: map[string]*heard{}, told: map[string]told{}, closers: map[int]*heard{}, twins: map[int]*heard{}, shares: map[int]*shares{}, carried: map[int]uint64{}, started: now,
+		inherited: map[int]time.Time{},
 	}
 }
 

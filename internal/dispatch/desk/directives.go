@@ -155,7 +155,7 @@ func (d *Desk) recap() *step.Directive {
 	return &step.Directive{Do: step.Recap, Standing: d.Board.Standing()}
 }
 
-// NextDirective returns one that is due, or nil, and notes it as tried. It carries gateways' words, or is a recap for a gateway that lacks a directive.
+// NextDirective returns one that is due, or nil, and notes it as tried. It carries gateways' words or an inherited hold, or is a recap for a gateway that lacks a directive.
 // That takes a desk, or a majority of gateways, that knows them all.
 func (d *Desk) NextDirective(now time.Time) *step.Directive {
 	d.endWithGateways(now)
@@ -163,6 +163,9 @@ func (d *Desk) NextDirective(now time.Time) *step.Directive {
 	if words := d.closedWords(now, pause >= recapEvery); len(words) > 0 && pause >= carryEvery {
 		d.carriedWords = now
 		return &step.Directive{Do: step.Closed, Words: words}
+	}
+	if given := d.inheritedHold(now); given != nil {
+		return given
 	}
 	standing := d.Board.Standing()
 	lacking := d.whose(now, func(b report.Board) bool {

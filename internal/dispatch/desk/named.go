@@ -36,6 +36,32 @@ func (d *Desk) switchByName(dispatcher string, verb step.Verb, name string, now 
 	return given, d.Table.VoteOnDirective(given, &d.ledger, false)
 }
 
+// inheritedHold returns the directive for a breaker that is open by name at its closer only, since its row has come from another authority, or nil.
+// Until that is saved, the hold would be lost with that gateway's state. Gateways of version 7 would miss it, and then refuse every recap.
+func (d *Desk) inheritedHold(now time.Time) *step.Directive {
+	for _, gateway := range d.Table.AllGateways() {
+		b, recent := d.boardOf(gateway, now)
+		if !recent || len(b.Opened) == 0 || d.TableAt == nil || len(d.Dispatchers) == 0 {
+			continue
+		}
+		for _, at := range d.Table.Of(gateway) {
+			if !d.Board.MayBeInherited(at, b.Opened[at]) || d.Table.Gateways(at)[0] != gateway || now.Sub(d.inherited[at]).Abs() < recapEvery {
+				continue
+			}
+			if s, seen := d.sight(at, now); !seen || s.Position != report.Open {
+				continue
+			}
+			d.inherited[at] = now
+			upgraded := !slices.ContainsFunc(slices.Collect(maps.Values(d.reports)), func(h *heard) bool { return !h.explains })
+			given := d.Table.Draft(step.Directive{Do: step.Inherited, Feeders: []int{at}}, d.Dispatchers[0], now)
+			if upgraded && d.Table.HasMoved(at, d.TableAt) && d.Table.VoteOnDirective(given, &d.ledger, false) == nil {
+				return given
+			}
+		}
+	}
+	return nil
+}
+
 // closedWords returns the gateways' that would end what stands here, or if all is set, also what stands only there.
 func (d *Desk) closedWords(now time.Time, all bool) (words []*step.Word) {
 	for _, gateway := range d.Table.AllGateways() {

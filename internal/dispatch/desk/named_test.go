@@ -2,6 +2,7 @@ package desk_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -179,5 +180,43 @@ func TestSwitchingByNameIsNotDoneWhileALaterOneBehindAStepMayUndoIt(t *testing.T
 			}
 		}
 		w.wantByName(closeIt, 0, done, "")
+	}
+}
+
+func TestHoldThatHasMovedWithItsFeederIsSavedInTheNewAuthority(t *testing.T) {
+	for name, c := range map[string]struct{ moved, closed, old, saved bool }{
+		"it has moved":                  {moved: true, saved: true},
+		"its gateway only says so":      {},
+		"a person has closed it":        {moved: true, closed: true},
+		"a gateway is of version 7 yet": {moved: true, old: true},
+	} {
+		w := newWorld(t, 100, tens(4)...)
+		before := w.body
+		if before.Feeders = slices.Clone(before.Feeders); c.moved {
+			before.Feeders[0].Authority = 1
+		}
+		w.body.Number++
+		w.tableBefore, w.carries = step.NewTable(&before, "north"), !c.closed
+		w.publish()
+		if !c.closed {
+			w.byHand(0, report.Open)
+		}
+		w.gateways[0].board.Adopt(step.Standing{Opened: step.Marked{0: 1}}, w.now)
+		w.gateways[1].lie = func(r *report.Report) { r.Explains = !c.old }
+		w.report()
+		if given := w.desks[1].NextDirective(w.now); (given != nil && given.Do == step.Inherited) != c.saved {
+			t.Errorf("if %s, it gives %+v", name, given)
+		}
+		if !c.saved {
+			continue
+		}
+		w.run(3 * time.Minute)
+		if len(w.directed) != 1 || w.ledger.Board.OpenedBy(0).Slot != w.directed[0].Slot {
+			t.Errorf("the directives are %v", w.directed)
+		}
+		w.byHand(0, report.Closed)
+		if w.run(10 * time.Second); w.ledger.Board.OpenedBy(0).Slot != 0 {
+			t.Error("it is still held once it has closed")
+		}
 	}
 }

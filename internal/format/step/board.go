@@ -152,7 +152,7 @@ func (b *Board) Add(d *Directive, now time.Time) {
 		b.changeStops(func() { b.endNamed(d) })
 	}
 	switch ahead := d.Opened.Sub(now); {
-	case ahead > farAhead && d.Do != StandDown && d.Do != Spare && d.Do != Open: // It would end what has yet to be given.
+	case ahead > farAhead && d.Do != StandDown && d.Do != Spare && !d.Holds(): // It would end what has yet to be given.
 		return
 	case ahead.Abs() <= farAhead && b.Ahead(d.Opened) > 0 && d.After >= b.Newest.Slot && d.Slot > b.Spent: // Under a slow clock an old one seems to come in its time.
 		b.rewind(d)
@@ -165,7 +165,7 @@ func (b *Board) Add(d *Directive, now time.Time) {
 		b.Opened.raise(w.Feeders[0], Mark{}, Mark{w.Slot, d.Opened})
 	}
 	switch b.Newest.raise(d.mark()); d.Do {
-	case Open:
+	case Open, Inherited:
 		b.Opened.raise(d.Feeders[0], d.mark(), Mark{})
 	case Close, Closed:
 	case StandDown:
@@ -243,6 +243,11 @@ func (b *Board) Inherit(t *Table, other *Board) (changed bool) {
 		}
 	}
 	return changed
+}
+
+// MayBeInherited reports whether a mark of some slot on a breaker is the one that Inherit gives, and no directive has replaced it.
+func (b *Board) MayBeInherited(at int, slot uint64) bool {
+	return slot == b.Opened[at].Ended.Slot+1 && b.Opened[at].Set.Slot <= slot
 }
 
 // Ahead returns the slot of the newest directive if that is dated far ahead, and otherwise 0.

@@ -31,6 +31,8 @@ const (
 	Include Verb = "include"
 	// Open trips one breaker, and lets nothing but Close close it.
 	Open Verb = "open"
+	// Inherited is Open without the trip, for a breaker that was open by name when it came from another authority.
+	Inherited Verb = "inherited"
 	// Close closes one breaker, with no permit.
 	Close Verb = "close"
 	// Closed carries gateways' words on breakers that were opened so.
@@ -71,10 +73,10 @@ func ReadDirective(round Round, body []byte, options []string, ordered bool) (*D
 		return nil, err
 	}
 	switch {
-	case !slices.Contains([]Verb{StandDown, Resume, Spare, Include, Open, Close, Closed, Recap}, d.Do):
+	case !slices.Contains([]Verb{StandDown, Resume, Spare, Include, Open, Inherited, Close, Closed, Recap}, d.Do):
 		return nil, fmt.Errorf("no directive is to %.40q", d.Do)
-	case (d.Do == Resume) != (d.Through > 0), d.Do != Recap && !d.Standing.IsZero(), (d.Do == Spare || d.Do == Include || d.Switches()) != (len(d.Feeders) > 0),
-		d.Switches() && len(d.Feeders) > 1, d.Do != Open && (d.Do == Closed) != (len(d.Words) > 0):
+	case (d.Do == Resume) != (d.Through > 0), d.Do != Recap && !d.Standing.IsZero(), (d.Do == Spare || d.Do == Include || d.Switches() || d.Holds()) != (len(d.Feeders) > 0),
+		(d.Switches() || d.Holds()) && len(d.Feeders) > 1, d.Do != Open && (d.Do == Closed) != (len(d.Words) > 0):
 		return nil, fmt.Errorf("the directive's keys are not those of %q", d.Do)
 	case !slices.IsSorted(d.Feeders), len(slices.Compact(slices.Clone(d.Feeders))) < len(d.Feeders):
 		return nil, errors.New("a directive names each feeder once, in rising order")
@@ -88,6 +90,9 @@ func ReadDirective(round Round, body []byte, options []string, ordered bool) (*D
 
 // Switches reports whether it moves the breaker of its one feeder.
 func (d *Directive) Switches() bool { return d.Do == Open || d.Do == Close }
+
+// Holds reports whether it lets nothing but Close close that breaker. That takes the rights and the room for a trip.
+func (d *Directive) Holds() bool { return d.Do == Open || d.Do == Inherited }
 
 // Draft returns a directive as its dispatcher's host would put it now, so that the host can ask what the voters would say.
 func (t *Table) Draft(d Directive, dispatcher string, now time.Time) *Directive {
@@ -114,7 +119,7 @@ func (t *Table) CheckDirective(d *Directive) error {
 			return fmt.Errorf("feeder %q is in none of the dispatcher's groups, %q", f.Name, g.Groups)
 		}
 	}
-	if d.Do == Open {
+	if d.Holds() {
 		return t.checkOpen(d, g)
 	}
 	return nil
@@ -128,7 +133,7 @@ func (t *Table) VoteOnDirective(d *Directive, l *Ledger, sure bool) error {
 	switch standing := l.Board.Standing(); {
 	case d.Do == Recap:
 		return l.Board.checkRecap(d.Standing, sure)
-	case d.Do == Open:
+	case d.Holds():
 		return t.voteOnOpen(d, l)
 	case d.Do == Close && l.Board.StandsDown():
 		return errStandsDown

@@ -28,14 +28,14 @@ func (d *Directive) asStep() *Motion { return &Motion{Round: d.Round, Step: Step
 
 // AgreeTo notes a vote for a directive, as Agree does for a step.
 func (l *Ledger) AgreeTo(d *Directive) {
-	if d.Do == Open {
+	if d.Holds() {
 		l.Agree(d.asStep())
 	}
 }
 
 // AddDirective takes a saved one for the count of recent trips, in any order and any number of times.
 func (l *Ledger) AddDirective(d *Directive) {
-	if d.Do != Open {
+	if !d.Holds() {
 		return
 	}
 	l.agreed = slices.DeleteFunc(l.agreed, func(m *Motion) bool { return m.Slot == d.Slot })

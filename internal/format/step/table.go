@@ -126,6 +126,26 @@ func (t *Table) Successor(at int) int {
 	return at
 }
 
+// HasMoved reports whether a feeder has ever been another authority's, under any name. tableAt returns the table of a date, or nil.
+func (t *Table) HasMoved(at int, tableAt func(time.Time) *Table) bool {
+	rows := []int{at}
+	for was, f := range t.body.Feeders {
+		if f.Retired && t.Successor(was) == at {
+			rows = append(rows, was)
+		}
+	}
+	for older := t; older != nil; {
+		if slices.ContainsFunc(rows, func(row int) bool { return older.Feeder(row) != nil && older.Feeder(row).Authority != t.id }) {
+			return true
+		}
+		newer := older
+		if older = tableAt(newer.body.Issued.Add(-time.Nanosecond)); older != nil && older.Manifest >= newer.Manifest {
+			break
+		}
+	}
+	return false
+}
+
 // Gateways names the agents that switch a feeder: its closer, and then the standbys.
 func (t *Table) Gateways(at int) []string { return t.body.AgentNames(t.body.Feeders[at].Gateways) }
 
