@@ -162,7 +162,7 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 	var repeats bool
 	a.locked(func() {
 		v := a.view(a.o)
-		a.o.Begin(a.Command, v)
+		a.o.Begin(a.Command)
 		expires, repeats, a.announced = a.Expires, a.o.Repeats(v), a.Leaving
 	})
 	if a.announced {

@@ -200,7 +200,7 @@ func (o *Output) recorded(t *Task) bool { return t.stepTrips() && o.Sense == Con
 func (o *Output) probes(t *Task) bool { return o.recorded(t) && t.unreached }
 
 // Begin notes that a command may leave from now on.
-func (o *Output) Begin(c Command, v View) {
+func (o *Output) Begin(c Command) {
 	t := c.Task
 	t.Leaving, t.wasLeaving = t.Leaving || o.recorded(t) && !o.probes(t), t.Leaving
 	o.command, o.unarmed, o.left, o.storing = t, o.armed, time.Time{}, t.Leaving
