@@ -8,7 +8,7 @@ Known issue (wrong): If its receiver moves, an acknowledged message can become a
 A host that no voucher shows to have its latest disk now asks the receiver's old host for its deposits, and holds that pair until the answer (`mailbox/reclaim.go`). `TestMessageThatIsSentJustAfterALostDiskWaitsForTheDeposit` failed before.
 After a reboot or a lost disk, the first message for an agent that has moved so waits one round trip. If the old host is silent, it waits 3 s, or half of its time. A deposit costs one more sync, a vouched one.
 
-**The fix of the loss.** At the move, the sender's host deposits a signed backup of the pair's outbox with the old host (`mailbox/deposit.go`). That gives it back on each new channel, and erases it once the receiver has confirmed or all has expired.
+**The fix of the loss.** At the move, the sender's host deposits a signed backup of the pair's outbox with the old host (`mailbox/deposit.go`). That gives it back on each new channel, and erases it once the new host has stored it or all has expired.
 A sender's host on a new disk restores it as any backup, so the messages come with `may_repeat` and `may_be_late`, and overtake nothing. The old host cannot alter it, and is given only payloads that it has had.
 Without it, `TestAcknowledgedMessagesOfAMovedReceiverOutliveTheirSendersDisk` fails. It costs one signature and one sync for each part at a move, and nothing otherwise. Version 5 deletes the row.
 

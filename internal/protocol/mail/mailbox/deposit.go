@@ -35,7 +35,9 @@ type deposit struct {
 
 // depositAgain is for a channel that has begun. The last may have taken a deposit with it, so one is made for what the new host still lacks.
 func (p *peer) depositAgain() {
-	lacked := func(s *outStream) bool { return len(s.runs) > 0 && max(s.held, s.runs[0].first-1) < s.formerHad }
+	lacked := func(s *outStream) bool {
+		return len(s.runs) > 0 && s.runs[0].first <= s.formerHad && (s.held < s.formerHad || p.m.local(s.To))
+	}
 	for _, lane := range p.m.out.list {
 		if lane.former == p && lane.formerUntil == p.m.env.Chain.AgentSince(lane.To) && !lane.left && slices.ContainsFunc(lane.streams, lacked) {
 			p.m.sendDeposit(lane)
@@ -195,6 +197,9 @@ func (p *peer) keepDeposit(d deposit) {
 	m.env.Disk.Put(rows.In.Runs, d.row(), append(w, d.signed...))
 	m.Sync(func(error) {})
 	m.in.deposits = append(m.in.deposits, d)
+	for _, s := range m.in.lanes[d.pair].streams {
+		s.storedElsewhere = bit(d.part > 0, s.storedElsewhere)
+	}
 	m.sweepDeposits()
 }
 
@@ -223,12 +228,12 @@ func (m *Mailbox) restoreDeposit(key, r *wire.Reader) bool {
 	return true
 }
 
-// sweepDeposits erases those that have expired, or whose receiver has confirmed all that this host had for it.
+// sweepDeposits erases those that have expired, or whose receiver has all that this host had for it, at its new one.
 func (m *Mailbox) sweepDeposits() {
 	now := m.env.Now()
 	m.dropDeposits(func(d deposit) bool {
 		lane := m.in.lanes[d.pair]
-		if lane == nil || d.until <= now || !slices.ContainsFunc(lane.streams, (*inStream).awaitsConfirm) {
+		if lane == nil || d.until <= now || !slices.ContainsFunc(lane.streams, func(s *inStream) bool { return s.awaitsConfirm() && s.have > s.storedElsewhere }) {
 			return true
 		}
 		m.retell.By(min(d.until, now+resendGrace))

@@ -268,12 +268,7 @@ func TestDepositThatIsLostWithItsChannelIsMadeAgain(t *testing.T) {
 		restart(mesh.Host(restarted), nil)
 		mesh.Heal()
 		mesh.Run(8 * time.Second)
-		c.Disk.Scan(rows.In.Runs, nil, func(_, row []byte) bool {
-			if bytes.Contains(row, []byte("secret")) {
-				t.Error("the old host was given a message from after the move")
-			}
-			return true
-		})
+		wantErased(t, c, "secret")
 		restart(a, sim.NewDisk())
 		k.host.Start()
 		k.pollFor(mesh, 30*time.Second)
@@ -313,4 +308,51 @@ func TestDepositMarksWhatFollowsAMessageThatTheOutboxHasSkipped(t *testing.T) {
 	k.host.Start()
 	k.pollFor(mesh, 30*time.Second)
 	k.wantMarks(t, "^~one", "^~three", "gap?", "^~four")
+}
+
+func wantErased(t *testing.T, h *sim.Host, text string) {
+	t.Helper()
+	h.Disk.Scan(rows.In.Runs, nil, func(_, row []byte) bool {
+		if bytes.Contains(row, []byte(text)) {
+			t.Errorf("the old host still has %q", text)
+		}
+		return true
+	})
+}
+
+func TestDepositIsErasedOnceTheNewHostHasItsMessages(t *testing.T) {
+	mesh, _, c, k := depositAtC(t, long, "open", "close")
+	k.host.Start()
+	mesh.Run(12 * time.Second)
+	wantErased(t, c, "open")
+}
+
+func expireInADeposit(t *testing.T, newHostAway bool) {
+	mesh := newTriangle()
+	a, b := mesh.Host("a"), mesh.Host("b")
+	postUntil(t, mesh, a, toHere(1), "brief", 5*time.Second, mailbox.Acknowledged)
+	if postUntil(t, mesh, a, toHere(2), "lasting", long, mailbox.Acknowledged); newHostAway {
+		b.Crash()
+	}
+	move(t, mesh, here, b)
+	mesh.Run(20 * time.Second)
+	wantErased(t, mesh.Host("c"), "brief")
+}
+
+// The receiver has moved to its sender's host, so the deposit is the only other copy.
+func TestDepositStaysWhileOneDiskHasBothBoxes(t *testing.T) {
+	for _, lostWithItsChannel := range []bool{false, true} {
+		mesh := newTriangle()
+		a, c := mesh.Host("a"), mesh.Host("c")
+		if postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged); lostWithItsChannel {
+			c.Crash()
+		}
+		move(t, mesh, here, a)
+		c.Start()
+		mesh.Run(15 * time.Second)
+		restart(a, sim.NewDisk())
+		k := &keeper{host: a}
+		k.pollFor(mesh, 15*time.Second)
+		k.wantTexts(t, "open")
+	}
 }

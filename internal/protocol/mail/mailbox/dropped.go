@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -144,5 +145,15 @@ func (p *peer) takeDropped(key Stream, claim dropped) {
 			}
 		}
 		s.ask(m.peerOf(key.From))
+	case orphaned || m.local(key.From): // Within one host both copies are on one disk.
+	case !slices.ContainsFunc(s.runs, func(r *inRun) bool { return r.first <= last && !r.synced && !r.isGap() }):
+		p.say(kindStored, key, func(w *wire.Writer) { w.Uint(last) })
+	}
+}
+
+func (p *peer) takeStored(key Stream, last uint64) {
+	if s := p.m.in.streams[key]; s != nil && p.m.peerOf(s.To) == p {
+		s.storedElsewhere = last
+		p.m.sweepDeposits()
 	}
 }

@@ -120,6 +120,8 @@ type inStream struct {
 	lasting uint64
 	// movedOn is how far the receiver has confirmed it at another host, by that host's word.
 	movedOn uint64
+	// storedElsewhere is how far that host has stored it, since the deposit came.
+	storedElsewhere uint64
 	// told is how far this channel has carried the mark, and settled how far the sender's host is done with it.
 	told, settled uint64
 	// former is a host that the sender has left, and that waits to hear that its gaps have come.

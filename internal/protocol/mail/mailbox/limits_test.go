@@ -31,6 +31,7 @@ func TestKnownIssuesShowOnlyWithTheirFaults(t *testing.T) {
 		{"TM1", "a gap followed", crashWithOldWrites},
 		{"UA10", `got \["gap"\]`, returnAmongSlowClocks},
 		{"WA2", `got \["close"\]`, loseBothDisks},
+		{"WR6", "still has", expireInADeposit},
 		{"YM1", `got \["close" "open\?"\]`, holdAMessageOverLostDisks},
 	} {
 		t.Run("without_"+each.bug, func(t *testing.T) { each.story(t, false) })

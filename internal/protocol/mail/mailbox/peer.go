@@ -379,6 +379,10 @@ func (p *peer) Record(record []byte) error {
 		if stream, last := readStream(r), rows.ReadNumber(r); r.Finish() == nil {
 			p.takeMovedOn(stream, last)
 		}
+	case kindStored:
+		if stream, last := readStream(r), rows.ReadNumber(r); r.Finish() == nil {
+			p.takeStored(stream, last)
+		}
 	case kindDeposit:
 		p.receiveDeposit(r, p.keepDeposit)
 	case kindReturned:

@@ -69,6 +69,8 @@ const (
 	kindReclaim
 	// The answer, behind their first parts.
 	kindAllReturned
+	// An answer to kindDropped: the receiver's host has stored those messages, so no deposit is needed for them.
+	kindStored
 )
 
 // The flags of a run's record.
