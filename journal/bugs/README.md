@@ -1308,3 +1308,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WR2b](WR2b-tunnel-to-the-local-socket-reorders.md) | A tunnel to the local socket lets a dead program's message follow its successor's | open |
 | [WC1](WC1-id-is-saved-again-beside-a-restored-voter.md) | After a forced handover beside a restored voter, an id was saved twice | fixed |
 | [WC3](WC3-follower-is-not-told-of-stranded-slots.md) | A follower was never told of stranded slots, which may hold tallies | fixed |
+| [WC4](WC4-lost-ids-are-free-after-pruning-and-a-move.md) | Ids of lost history were saved again after pruning and an ordinary move | fixed |

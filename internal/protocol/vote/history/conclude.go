@@ -52,7 +52,7 @@ func (c *comparison) conclude() {
 	next := c.debt.custody
 	next.intact, next.wholeIn, next.wholeBelow = true, c.debt.term, c.debt.start
 	if c.madeUp {
-		next.keptFrom = 1
+		next.keptFrom = max(c.prunedLoss, 1)
 	}
 	c.setCustody(next)
 	c.stop()
@@ -121,7 +121,7 @@ func (c *comparison) concludeIDs() {
 		c.madeUp = max(c.losslessFrom, c.lostAlone()) == 0
 		next.keptFrom, next.lostBy, next.madeUpIn, next.madeUpAt = max(c.recentFrom(), 1), c.doubtedIn(), d.term, c.present()
 	}
-	next.idsIn, next.keptFrom = d.term, max(next.keptFrom, c.losslessFrom, c.lostAlone())
+	next.idsIn, next.keptFrom = d.term, max(next.keptFrom, c.losslessFrom, c.prunedLoss, c.lostAlone())
 	c.setCustody(next)
 	c.hasIDs, d.joining, d.copiedIn = true, false, c.present()
 	c.noteRefereed(1)

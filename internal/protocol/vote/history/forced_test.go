@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -183,4 +184,32 @@ func TestOverrideBesideARestoredVoterFreesNoID(t *testing.T) {
 	w.Run(time.Minute)
 	w.saveAt(5, "next")
 	w.wantNotSavedAgain(5, id, slot)
+}
+
+func TestIDOfLostHistoryStaysRefusedAfterPruningAndAMove(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, firstSiteAlone(3))
+	w.dated = true
+	slot := w.save()
+	id := w.idOf(slot)
+	for _, h := range w.Hosts[:4] {
+		h.Crash()
+	}
+	w.overrideFirstSite(func(b *manifest.Body) {
+		b.Drop(0, 1, 2, 3)
+		b.Archivers, b.ArchiveKeep = []manifest.HostID{5, 6}, time.Minute
+	})
+	next := w.saveAt(4, "next")
+	if !w.RunUntil(time.Hour, func() bool { return w.Hosts[4].Node.Rounds.History.Log(0).Pruned(next) }) {
+		t.Fatal("nothing is pruned")
+	}
+	w.installAt(4, moveTo(2, true))
+	w.Run(time.Minute)
+	w.saveAt(8, "moved")
+	w.wantNotSavedAgain(8, id, slot)
+	// An id from after the loss is free, though its date has been pruned.
+	opened, err := w.try(8, question(tally.Dated("late", next)))
+	if w.Run(2 * period); err != nil || !w.saved[opened.Motion.Slot.Number] {
+		t.Errorf("a later id is not saved: %v", err)
+	}
 }

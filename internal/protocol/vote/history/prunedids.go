@@ -148,7 +148,24 @@ func (p *idPage) finish() {
 			p.doubtID(used)
 		}
 	}
+	if c := p.debt.comparison; c != nil {
+		c.prunedLoss = max(c.prunedLoss, p.lostBelow())
+	}
 	p.copyIDsFrom(p.reached, p.nextDoublings())
+}
+
+// lostBelow returns the slot below which some who gave the ids know of a loss that the others do not make up for, or 0.
+func (p *idPage) lostBelow() uint64 {
+	var known uint64
+	for host, s := range p.words {
+		if s != nil && s.intactIn != 0 && core.HostID(host) != p.env.Self {
+			known = max(known, s.keptFrom)
+		}
+	}
+	if from := p.losslessFrom(min(known, p.span.Below)); from > max(p.span.From, 1) {
+		return from
+	}
+	return 0
 }
 
 // nextDoublings sizes the next page by how soon the first answers came. Those are the long ones.
