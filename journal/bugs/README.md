@@ -1309,3 +1309,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WC1](WC1-id-is-saved-again-beside-a-restored-voter.md) | After a forced handover beside a restored voter, an id was saved twice | fixed |
 | [WC3](WC3-follower-is-not-told-of-stranded-slots.md) | A follower was never told of stranded slots, which may hold tallies | fixed |
 | [WC4](WC4-lost-ids-are-free-after-pruning-and-a-move.md) | Ids of lost history were saved again after pruning and an ordinary move | fixed |
+| [WC5](WC5-cut-off-opener-misses-what-its-standby-saved.md) | An opener that was cut off acted as if it had missed no round | partly fixed |

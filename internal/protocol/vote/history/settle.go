@@ -42,6 +42,24 @@ func (l *Log) Surveyed(span Span) bool {
 	return l.settler.surveyed.Skip(max(span.From, l.floor())) >= span.Below
 }
 
+// Survey has a quorum show the rounds that it knows of in the first page of a span, and keeps their outcomes.
+// It calls done later, with the slot below which that is so. If it has heard no quorum, that is the span's first.
+func (l *Log) Survey(span Span, done func(reached uint64)) {
+	from := min(l.settler.surveyed.Skip(max(span.From, l.floor())), span.Below)
+	asked := Span{From: from, Below: min(from+MaxSpan, span.Below)}
+	if asked.From == asked.Below {
+		l.env.After(0, func() { done(span.Below) })
+		return
+	}
+	l.settle(asked, func(_ Spans, heardQuorum bool) {
+		if heardQuorum {
+			done(asked.Below)
+		} else {
+			done(span.From)
+		}
+	})
+}
+
 // settle keeps the outcomes of up to MaxSpan slots, or learns from a quorum that they have none. It calls done later, with those slots.
 func (l *Log) settle(span Span, done func(settled Spans, heardQuorum bool)) {
 	l.env.WhenWarm(l.rowsIn(span, MaxSpan), func() { l.settleWarm(span, done) })

@@ -69,7 +69,10 @@ type Proposal struct {
 	// waitsFor is why its last try opened nothing.
 	waitsFor error
 	// place is shared by all tries of its id.
-	place *place
+	place  *place
+	survey *survey
+	// isFirst says that no try of its id has come before.
+	isFirst bool
 	// sentBack says that its caller has been told to propose again, in case it is still there.
 	sentBack bool
 }
@@ -127,6 +130,7 @@ func (in *Intake) Add(p *Proposal) {
 		p.refuse(ErrUndated)
 		return
 	}
+	p.isFirst = p.FirstTriedAgo == 0 && q.find(p.Agent, p.Question.ID) == nil
 	p.place = q.placeOf(p)
 	q.orderByNamedSlots(p)
 	switch {

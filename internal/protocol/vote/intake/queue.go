@@ -93,9 +93,10 @@ func (q *queue) run() {
 	}
 	wait, blocked := q.env.Manifest().Authorities[q.authority].Period, false
 	unclaimed := false
+	var surveying []line
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *Proposal) (answered bool) {
 		anySlot := p.Slot == 0 && !p.place.passed // One that is passed takes no slot, and so waits for no other.
-		if anySlot && blocked && !q.givesUpOn(p) {
+		if anySlot && (blocked || slices.Contains(surveying, p.line())) && !q.givesUpOn(p) {
 			return false
 		}
 		if now < p.NotBefore {
@@ -114,6 +115,9 @@ func (q *queue) run() {
 		busy := q.try(p)
 		if busy != nil {
 			wait, blocked = min(wait, busy.RetryAfter), blocked || (anySlot && !busy.OnlyThis)
+			if anySlot && errors.Is(busy, errSurveying) {
+				surveying = append(surveying, p.line())
+			}
 		}
 		return busy == nil
 	})
@@ -134,6 +138,9 @@ func (q *queue) givesUpOn(p *Proposal) bool {
 func (q *queue) submit(p *Proposal) (round.Opened, error) {
 	if !p.place.passed && q.recovering(p) {
 		return round.Opened{}, &round.BusyError{Reason: errRecovering, RetryAfter: outcomePoll}
+	}
+	if busy := q.awaitSurvey(p); busy != nil {
+		return round.Opened{}, busy
 	}
 	if !p.place.passed {
 		return q.rounds.Submit(&p.Proposal)
@@ -171,7 +178,7 @@ func (q *queue) try(p *Proposal) *round.BusyError {
 	case isBusy && slot == 0 && q.givesUpOn(p):
 		p.refuse(fmt.Errorf("%w: %w", ErrGaveUp, err))
 		return nil
-	case isBusy && (slot == 0 || slot >= a.SlotAt(env.Wall().Add(busy.RetryAfter))):
+	case isBusy && (slot == 0 || errors.Is(err, errSurveying) || slot >= a.SlotAt(env.Wall().Add(busy.RetryAfter))):
 		p.waitsFor = busy
 		return busy
 	case errors.Is(err, round.ErrNotItsTurn) && p.waitsFor == nil:

@@ -1,0 +1,58 @@
+package intake_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// withOpenerThatHasNoVote gives two ids their places there, and no rounds.
+func withOpenerThatHasNoVote(t *testing.T) *ordering {
+	body := sim.Layout("a-b a-c b-c b-d c-e d-e")
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers = a.Voters[1:], []manifest.HostID{0, 1}, []manifest.AgentID{0, 1}
+	o := &ordering{Mesh: sim.New(sim.Options{Body: body, Seed: 1}), t: t}
+	o.Run(6 * time.Second)
+	o.give(o.inSlot(0, queued(0, "restore")), o.inSlot(0, queued(0, "shed")))
+	o.Run(4 * time.Second)
+	return o
+}
+
+func (o *ordering) saveBehindACut(id string) {
+	o.Partition(0)
+	o.Hosts[1].Do(func(n *node.Node) { n.Proposals.Add(queued(1, id)) })
+	o.wantSaved([]string{id})
+	o.Heal()
+	o.Run(6 * time.Second)
+}
+
+func TestIDThatAStandbyHasSavedUnheardIsNotCalledPassed(t *testing.T) {
+	tooltest.Slow(t)
+	o := withOpenerThatHasNoVote(t)
+	if err := o.ask("later", false); err != nil {
+		t.Fatal(err)
+	}
+	o.saveBehindACut("shed")
+	o.wantRound("shed")
+}
+
+func (o *ordering) wantRound(id string) {
+	p, saved := queued(0, id), false
+	p.Done = func(opened round.Opened, _ error) { saved = opened.Saved }
+	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Add(p) })
+	if o.Run(time.Second); !saved {
+		o.t.Error("the retry does not get the saved round")
+	}
+}
+
+func TestRetryDoesNotFollowALaterIDThatAStandbyHasSavedUnheard(t *testing.T) {
+	tooltest.Slow(t)
+	o := withOpenerThatHasNoVote(t)
+	o.saveBehindACut("shed")
+	o.wantPassed(o.ask("restore", false))
+}

@@ -1,0 +1,20 @@
+# WC5: an opener that was cut off acted as if it had missed no round
+
+State: partly fixed
+
+Known issue (wrong): Just after a cut of many minutes, an id with no date that a standby saved early in it can be called `aborted` at the host that was cut off. Date your ids.
+
+Found by a model-run test of voting, on real hosts.
+
+- **How it showed.** An opener with no vote was cut off, and one of its waiting ids was saved through the standby. Even 40 s after the heal it called that id `aborted`, and it saved an earlier "restore" after that "shed".
+- **Cause.** It took its own history for whole if its disk was. Nobody repeats rounds for a host that has no vote.
+- **Fix.** Where an answer rests on an id's not being saved, and the authority has another opener, the host first reads the slots that could have it from a quorum. That is before each refusal, and before it opens an id ahead of a later one whose first try no longer waits there.
+- **Tests.** `TestIDThatAStandbyHasSavedUnheardIsNotCalledPassed` and `TestRetryDoesNotFollowALaterIDThatAStandbyHasSavedUnheard`.
+- **Cost.** Those answers take one read of the mesh, for each 512 slots of the id's age, and wait while no quorum is in reach. The agent's later proposals of that urgency wait behind. A first try that nothing follows reads nothing.
+- **What is left.** For an id with no date the reading begins 256 slots before it first came. `TestUndatedIDThatAStandbySavedEarlyInALongCutIsNotCalledPassed` is the expected failure.
+
+| Tried | Why not |
+| --- | --- |
+| To read the whole day for which an id is remembered | 85 pages took 11 s for each refusal, in the simulator |
+| To read from the last round that the host holds | The same in an idle authority. And its own first round after the heal hides the gap |
+| To hold up the whole queue, for a deadline at most | Other agents waited for nothing, and after that deadline the agent's last proposal passed all the others |
