@@ -22,6 +22,8 @@ It is what the fix of [IM10](IM10-moved-agents-passed-proposal-is-saved.md) leav
 
 **Our wrong guess** at the first was that the new host had asked too early. That was only half of it.
 
+**A bug of that fix** (WX1) was found by a model-run test on real hosts, and no release had it. A date that was left while the clock ran ahead refused every dated id until that time came. It now bars only those from before the clock was set right: `TestIDsThatWereLeftUnderAFastClockBarNoNewOnes`.
+
 **Cost.** An agent that leaves over 17,000 ids with no date unsaved in one day must date its next: `TestAgentWithTooManyUnsavedIDsMustDateThem`. Its traces then take about 2 MB. To refuse dated ids too would stop a gateway, which leaves one behind at each failed round.
 A first build scanned a list of the traces, and took 2 ms for each id on a busy machine.
 

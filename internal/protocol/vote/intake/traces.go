@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -28,9 +29,11 @@ type trace struct {
 
 // traces are one agent's. The one with the latest date stands for all ids up to that date. The others are held by their id's sum, and by age.
 type traces struct {
-	dated  trace
-	bySum  map[keys.Hash]*trace
-	oldest []*trace
+	dated trace
+	// setBackTo, unless 0, is where the clock was first seen to stand before that one's slot.
+	setBackTo uint64
+	bySum     map[keys.Hash]*trace
+	oldest    []*trace
 }
 
 func (q *queue) presentSlot() uint64 {
@@ -59,9 +62,19 @@ func (q *queue) loadTraces() {
 func (own *traces) add(t trace) {
 	if t.date == 0 {
 		own.bySum[t.sum], own.oldest = &t, append(own.oldest, &t)
-	} else if t.date > own.dated.date {
-		own.dated = t
+	} else {
+		own.dated, own.setBackTo = t, 0
 	}
+}
+
+// lastDate returns the date up to which all ids count as passed. One from a clock that ran ahead must bar no id that is new.
+func (own *traces) lastDate(present uint64) uint64 {
+	if own.dated.slot <= present {
+		own.setBackTo = 0
+		return own.dated.date
+	}
+	own.setBackTo = min(cmp.Or(own.setBackTo, present), present)
+	return min(own.dated.date, max(own.setBackTo, 2)-2) // A new id may be dated in the slot before.
 }
 
 func (q *queue) tracesOf(agent manifest.AgentID) *traces {
@@ -101,7 +114,7 @@ func (q *queue) traceOf(agent manifest.AgentID, id string) *trace {
 		delete(own.bySum, own.oldest[0].sum)
 		own.oldest = own.oldest[1:]
 	}
-	if date := tally.DateOf(id); date != 0 && date <= own.dated.date {
+	if date := tally.DateOf(id); date != 0 && date <= own.lastDate(q.presentSlot()) {
 		return &own.dated
 	}
 	return own.bySum[keys.Sum([]byte(id))]

@@ -57,3 +57,22 @@ func TestAgentWithTooManyUnsavedIDsMustDateThem(t *testing.T) {
 	}
 	o.wantPassed(o.ask("0", false))
 }
+
+func TestIDsThatWereLeftUnderAFastClockBarNoNewOnes(t *testing.T) {
+	tooltest.Slow(t)
+	o := newOrdering(t)
+	restore := o.dated("restore")
+	o.give(o.inSlot(0, queued(0, restore)), queued(0, "shed"))
+	o.Run(5 * time.Second)
+	o.Hosts[0].ClockError = time.Hour
+	o.leaveUnsaved(intake.MaxPlaces+10, o.dated)
+	o.Hosts[0].ClockError = 0
+	for range 2 {
+		if err := o.ask(o.dated("next"), false); err != nil {
+			t.Errorf("a new id is told %v", err)
+		}
+		o.wantPassed(o.ask(restore, false))
+		o.restartOn(o.Hosts[0].Disk)
+		o.Run(10 * time.Second)
+	}
+}
