@@ -18,7 +18,7 @@ func ExpectFailure(t *testing.T, bug, symptom string) {
 	if os.Getenv(showBugs) != "" {
 		return
 	}
-	test := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=10m")
+	test := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=30m")
 	test.Env = append(os.Environ(), showBugs+"=1")
 	output, err := test.CombinedOutput()
 	switch {
