@@ -36,7 +36,8 @@ func TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse(t *testing.T)
 		tooltest.Must(0, mesh.Folder("a").SaveChain(tooltest.Must(officeChain("office"))))
 		mesh.Start("a")
 		hosttest.Eventually(t, "its socket", serves)
-		wantAnswer(t, false, "IS NOT KNOWN.*hears no neighbour", revoke, "third", "--proofs-from", mesh.Folder("a"))
+		wantAnswer(t, true, "IS NOT KNOWN.*hears no neighbour.*not written", revoke, "third", "--proofs-from", mesh.Folder("a"))
+		wantAnswer(t, false, "IS NOT KNOWN.*hears no neighbour", revoke, "third", "--even-if-voting-stops --proofs-from", mesh.Folder("a"))
 
 		tooltest.Must(0, os.WriteFile("office/inventory.csv", []byte("agent,host,authority,role\na1,a,main,both\nb1,b,main,both\nc1,c,main,both\n"), 0o600))
 		for _, line := range []string{"draft fewer", "sign fewer --key op.key", "install fewer"} {

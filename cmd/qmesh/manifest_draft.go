@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +49,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	wanted.Caps = capsFlags(command)
 	switchFlags(command, &wanted)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
-	stopVoting := flags.Bool("even-if-voting-stops", false, "revoke, although an authority that decides now would then not")
+	stopVoting := flags.Bool("even-if-voting-stops", false, "revoke or readmit, although an authority that decides now would then not")
 	flags.StringArrayVar(&wanted.Avoid, "avoid", nil, "a host that routes go round wherever there is another way; it keeps its vote, and stays avoided until --unavoid or --readmit")
 	flags.StringArrayVar(&wanted.Unavoid, "unavoid", nil, "a host that routes may cross again")
 	flags.StringArrayVar(&wanted.Readmit, "readmit", nil, "a host that has been cleaned, and whose new key ends its quarantine or revocation")
@@ -109,11 +110,14 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		}
 		var outlook bytes.Buffer
 		if chain != nil {
-			stopped := draftOutlook(command.Context(), &outlook, host, chain, &draft.Body)
-			if len(stopped) > 0 && len(wanted.Revoke) > 0 && !*stopVoting {
+			// Only a running host can say whether the machine that a readmission replaces is still at work.
+			displaces := host.named() && slices.ContainsFunc(wanted.Readmit, func(name string) bool {
+				id, _ := chain.Latest().HostByName(name)
+				return chain.Latest().Active(id)
+			})
+			if err := guardVoting(command.Context(), &outlook, host, chain, &draft.Body, (len(wanted.Revoke) > 0 || displaces) && !*stopVoting); err != nil {
 				_, _ = outlook.WriteTo(command.OutOrStdout())
-				return fmt.Errorf("this revocation would stop the voting of %s, so no draft is written: add links or voters first, "+
-					"or use --avoid meanwhile; if it must be, add --even-if-voting-stops", someNames(stopped))
+				return err
 			}
 		}
 		if err := disk.WriteNew(args[0], draft.Encode(), 0o644); err != nil {

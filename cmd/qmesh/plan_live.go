@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/survey"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -15,6 +17,9 @@ import (
 )
 
 const assumesSound = "This assumes a sound mesh, in which no other host is down or quarantined. To count those, name a running host with %s or --api.\n"
+
+// A host that has just started, or has seen others return, gets settlingPatience to learn how the mesh is.
+const settlingPatience, askAgainAfter = 15 * time.Second, 250 * time.Millisecond
 
 // liveMesh is the mesh as one running host sees it.
 type liveMesh struct {
@@ -26,6 +31,7 @@ type liveMesh struct {
 }
 
 // askCondition refuses a host that cannot know it, or is not of the office's network. The office may have no manifest.
+// Only a host that cannot know it gives both a mesh and an error.
 func askCondition(ctx context.Context, host *target, office *manifest.Chain) (*liveMesh, error) {
 	status, err := ask(ctx, host, operatorService, operatorCalls.Status, &qmeshv1.StatusRequest{Rounds: 1})
 	if err != nil {
@@ -94,32 +100,58 @@ func printOutage(w io.Writer, o *survey.Outage) {
 }
 
 // draftOutlook says what a draft would leave of the mesh as it is, and names the authorities that it would stop.
-// If no host can say how the mesh is, those are the ones that it would stop in a sound mesh.
-func draftOutlook(ctx context.Context, w io.Writer, host *target, chain *manifest.Chain, draft *manifest.Body) (stopped []string) {
-	was := &chain.Latest().Body
+// If no host is named, those are the ones that it would stop in a sound mesh. It fails if the host cannot tell, even after some patience.
+func draftOutlook(ctx context.Context, w io.Writer, host *target, chain *manifest.Chain, draft *manifest.Body, patience time.Duration) (stopped []string, err error) {
+	was := chain.Latest()
+	if newcomers := survey.Newcomers(was, draft); len(newcomers) > 0 {
+		fmt.Fprintf(w, "\nCounted as down, until you start them under this manifest: %s\n", printable(someNames(newcomers)))
+	}
 	if !host.named() {
 		fmt.Fprintf(w, "\n"+assumesSound, "--proofs-from")
-		return survey.StoppedBy(was, draft, survey.Condition{})
+		return survey.StoppedBy(was, draft, survey.Condition{}), nil
 	}
 	live, err := askCondition(ctx, host, chain)
+	for end := time.Now().Add(patience); err != nil && live != nil && time.Now().Before(end); live, err = askCondition(ctx, host, chain) {
+		time.Sleep(askAgainAfter)
+	}
 	if err != nil {
 		fmt.Fprintf(w, "\nWHAT THIS DRAFT WOULD STOP IS NOT KNOWN: %s\n", printable(err.Error()))
-		return survey.StoppedBy(was, draft, survey.Condition{})
+		return nil, err
 	}
 	bundle, err := ask(ctx, host, agentService, agentCalls.Export, &qmeshv1.ExportRequest{})
 	if err = cmp.Or(err, live.AddHandovers(bundle)); err != nil {
 		fmt.Fprintf(w, "\nWHETHER A HANDOVER WAITS IS NOT KNOWN: %s\n", printable(err.Error()))
 	}
 	live.print(w)
-	outage := survey.WhatIf(draft, live.Condition, nil)
-	stuck := survey.CannotHandOver(was, draft, live.Distrusting())
+	then := live.Under(was, draft)
+	outage := survey.WhatIf(draft, then, nil)
+	stuck := survey.CannotHandOver(&was.Body, draft, then.Distrusting())
 	outage.Authorities = slices.DeleteFunc(outage.Authorities, func(a survey.Outlook) bool { return slices.Contains(stuck, a.Name) })
 	fmt.Fprintln(w, "\nWith this draft")
 	printOutage(w, &outage)
 	for _, name := range stuck {
 		fmt.Fprintf(w, "%s\tDOWN: too few of its present voters are left to hand over. Start those that are down, or force the handover\n", name)
 	}
-	return survey.StoppedBy(was, draft, live.Condition)
+	return survey.StoppedBy(was, draft, live.Condition), err
+}
+
+// guardVoting writes a draft's outlook. If guarded, it refuses one that would stop an authority, or may.
+func guardVoting(ctx context.Context, w io.Writer, host *target, chain *manifest.Chain, draft *manifest.Body, guarded bool) error {
+	const orElse = "; if it must be, add --even-if-voting-stops"
+	if !guarded {
+		_, _ = draftOutlook(ctx, w, host, chain, draft, 0) // The outlook says what is not known.
+		return nil
+	}
+	stopped, err := draftOutlook(ctx, w, host, chain, draft, settlingPatience)
+	switch {
+	case len(stopped) > 0:
+		return fmt.Errorf("this draft would stop the voting of %s, so it is not written: first add links or voters by a manifest of their own, and start them, "+
+			"or use --avoid meanwhile"+orElse, someNames(stopped))
+	case err != nil:
+		return errors.New("that host cannot tell whether this draft would stop any voting, so it is not written: ask another, or again later, " +
+			"or give --offline in its place, which assumes a sound mesh" + orElse)
+	}
+	return nil
 }
 
 // named is for a command that can do without a host.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -107,11 +108,30 @@ func TestDraftCountsWhatIsDownAndQuarantined(t *testing.T) {
 			}
 			draft.SetTerms(mesh.Chain.Latest())
 			var said strings.Builder
-			stopped := draftOutlook(t.Context(), &said, &target{folder: new(mesh.Folder("a"))}, mesh.Chain, &draft.Body)
+			stopped := tooltest.Must(draftOutlook(t.Context(), &said, &target{folder: new(mesh.Folder("a"))}, mesh.Chain, &draft.Body, 0))
 			if !strings.Contains(said.String(), want) || (stopped == nil) != strings.Contains(want, "decides") {
 				t.Errorf("without %s, it stops %v, and want %q in%s", revoked, stopped, want, &said)
 			}
 		}
+	})
+}
+
+func TestRevocationWaitsUntilARestartedHostKnowsWhatIsDown(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b b-c c-d d-e e-a a-c b-d"))
+		mesh.Stop("e")
+		time.Sleep(20 * time.Second)
+		mesh.Stop("a")
+		mesh.Start("a")
+		hosttest.Eventually(t, "its socket", func() bool {
+			status, _ := hosttest.HTTP(mesh.Socket("a"), "GET", "/readyz", "", "")
+			return status != 0
+		})
+		draft := mesh.Chain.Latest().Next(time.Now(), "")
+		draft.Drop(3)
+		draft.SetTerms(mesh.Chain.Latest())
+		wantFailure(t, guardVoting(t.Context(), io.Discard, &target{folder: new(mesh.Folder("a"))}, mesh.Chain, &draft.Body, true), "would stop the voting of main")
 	})
 }
 

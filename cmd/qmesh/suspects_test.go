@@ -124,6 +124,22 @@ func TestRevocationThatWouldStopTheVotingIsDraftedOnlyOnPurpose(t *testing.T) {
 	tooltest.Must(typed("manifest draft one --dir office --revoke d"))
 }
 
+func TestRevocationCountsOnNothingThatHasYetToBeStarted(t *testing.T) {
+	tooltest.Slow(t)
+	foundNetwork(t)
+	const stops = "would stop the voting of main"
+	write := func(file, text string) { tooltest.Must(0, os.WriteFile("office/"+file, []byte(text), 0o600)) }
+	enrolHost("e", "e", "")
+	write("topology.csv", "a,b\na,d\nd,c\nb,c\na,e\ne,b\n")
+	wantAnswer(t, true, "Counted as down[^\n]*: e\n.*"+stops, "manifest draft relay --dir office --revoke d")
+	write("topology.csv", "a,b\na,b\nb,c\nc,d\nd,a\na,e\ne,b\n")
+	tooltest.Must(typed("manifest draft spare --dir office --revoke d"))
+
+	enrolHost("c", "new-c", "")
+	enrolHost("d", "new-d", "")
+	wantFailure(t, refusalOf("manifest draft swap --dir office --revoke c --readmit c --revoke d --readmit d"), stops)
+}
+
 func TestStatusOfALargeMeshFitsAScreenAndBeginsWithTheWorst(t *testing.T) {
 	status := &qmeshv1.StatusResponse{Host: "office", Hosts: 3000, LinksUp: 2, Readiness: &qmeshv1.ReadyResponse{Ready: true}, Concerns: []string{"32 down: a, b"}}
 	for number := range 150 {

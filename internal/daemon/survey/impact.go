@@ -53,7 +53,7 @@ func ImpactOf(m *manifest.Manifest, c Condition, host manifest.HostID, near func
 	}
 	n.mostSteps = searchSteps / max(1, len(ids))
 	revoked.mostSteps = n.mostSteps
-	stopped := slices.Concat(StoppedBy(&m.Body, &draft.Body, c), CannotHandOver(&m.Body, &draft.Body, c))
+	stopped := slices.Concat(StoppedBy(m, &draft.Body, c), CannotHandOver(&m.Body, &draft.Body, c))
 	for _, id := range ids {
 		s := Spares{m.Authorities[id].Name, n.spare(id, c), n.spare(id, c, int(host)), Down}
 		if !draft.Authorities[id].Retired && !slices.Contains(stopped, s.Name) {
@@ -88,30 +88,42 @@ func (n network) spare(id int, c Condition, stopped ...int) int {
 }
 
 // StoppedBy names the authorities that decide, as things are or once all that is down has returned, and would not under a draft, which may retire them.
-func StoppedBy(was, draft *manifest.Body, c Condition) (names []string) {
-	stopped := make([]bool, len(was.Authorities))
+// It counts on what the draft brings in only in the latter case, and for a forced handover, which waits in any case.
+func StoppedBy(was *manifest.Manifest, draft *manifest.Body, c Condition) (names []string) {
 	distrusting, running, mended := c.cases()
-	for _, each := range []Condition{distrusting, running, mended} {
-		decides := func(body *manifest.Body) func(id int) bool {
-			n := newNetwork(body).in(each)
-			part := n.parts(n.numbers(each.Down)...)
-			return func(id int) bool { return !body.Authorities[id].Retired && n.bestOutlook(id, part).Opener != "" }
-		}
-		before, after := decides(was), decides(draft)
-		hadQuorum, hasQuorum := quorumsUnder(was, each), quorumsUnder(draft, each)
-		for id, a := range was.Authorities {
-			goesOn := before(id)
-			if outgoing := each.Outgoing[a.Name]; len(outgoing) > 0 {
-				goesOn = hadQuorum(outgoing[0], id)
+	stops := []func(id int) bool{stopsIn(&was.Body, draft, mended, mended)}
+	for _, each := range []Condition{distrusting, running} {
+		atOnce, onceStarted := stopsIn(&was.Body, draft, each, each.Under(was, draft)), stopsIn(&was.Body, draft, each, each)
+		stops = append(stops, func(id int) bool {
+			if a := draft.Authorities[id]; a.Term == draft.Number && a.ForcedFrom != 0 {
+				return onceStarted(id)
 			}
-			deprived := slices.ContainsFunc(each.toHandOver(was, draft, id), func(term *manifest.Body) bool { return hadQuorum(term, id) && !hasQuorum(term, id) })
-			stopped[id] = stopped[id] || before(id) && !after(id) || goesOn && deprived
-		}
+			return atOnce(id)
+		})
 	}
 	for id, a := range was.Authorities {
-		if stopped[id] {
+		if slices.ContainsFunc(stops, func(stop func(int) bool) bool { return stop(id) }) {
 			names = append(names, a.Name)
 		}
 	}
 	return names
+}
+
+// stopsIn returns whether an authority decides in one condition, and would not in another under a draft.
+func stopsIn(was, draft *manifest.Body, now, then Condition) func(id int) bool {
+	decides := func(body *manifest.Body, c Condition) func(id int) bool {
+		n := newNetwork(body).in(c)
+		part := n.parts(n.numbers(c.Down)...)
+		return func(id int) bool { return !body.Authorities[id].Retired && n.bestOutlook(id, part).Opener != "" }
+	}
+	before, after := decides(was, now), decides(draft, then)
+	hadQuorum, hasQuorum := quorumsUnder(was, now), quorumsUnder(draft, then)
+	return func(id int) bool {
+		goesOn := before(id)
+		if outgoing := now.Outgoing[was.Authorities[id].Name]; len(outgoing) > 0 {
+			goesOn = hadQuorum(outgoing[0], id)
+		}
+		deprived := slices.ContainsFunc(now.toHandOver(was, draft, id), func(term *manifest.Body) bool { return hadQuorum(term, id) && !hasQuorum(term, id) })
+		return before(id) && !after(id) || goesOn && deprived
+	}
 }

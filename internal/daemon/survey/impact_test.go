@@ -41,7 +41,7 @@ func TestRelayThatTwoVotersDependOnIsNeededWhateverItsState(t *testing.T) {
 		if want := (Spares{"main", c.now, Down, Down}); !slices.Equal(impact.CutOff, []string{"d", "e"}) || impact.Authorities[0] != want {
 			t.Errorf("%s: %+v", name, impact)
 		}
-		if stopped := StoppedBy(&m.Body, revoking(m, "f"), c.Condition); len(stopped) != 1 {
+		if stopped := StoppedBy(m, revoking(m, "f"), c.Condition); len(stopped) != 1 {
 			t.Errorf("%s: its revocation stops %q", name, stopped)
 		}
 	}
@@ -52,11 +52,11 @@ func TestRevocationThatLeavesTheVotersInOfficeNoQuorumStopsTheVoting(t *testing.
 	old, waiting := withVoters(ring, 5), withVoters(ring, 8)
 	waiting.Authorities[0].Voters = slices.Delete(slices.Clone(waiting.Authorities[0].Voters), 3, 5)
 	c := Condition{Down: []string{"e", "f", "g", "h"}}
-	if stopped := StoppedBy(&waiting.Body, revoking(waiting, "d"), c); len(stopped) > 0 {
+	if stopped := StoppedBy(waiting, revoking(waiting, "d"), c); len(stopped) > 0 {
 		t.Errorf("with no handover it stops %q", stopped)
 	}
 	c.Outgoing = map[string][]*manifest.Body{"main": {&old.Body}}
-	if stopped := StoppedBy(&waiting.Body, revoking(waiting, "d"), c); len(stopped) != 1 {
+	if stopped := StoppedBy(waiting, revoking(waiting, "d"), c); len(stopped) != 1 {
 		t.Errorf("it stops %q", stopped)
 	}
 }
@@ -65,7 +65,27 @@ func TestRevocationThatCostsNoElectorateItsQuorumStopsNothingWhileAHandoverWaits
 	const ring = "a-b b-c c-d d-e e-f f-g g-h h-a a-c a-e a-g"
 	old, waiting := withVoters(ring, 5), withVoters(ring, 8)
 	c := Condition{Down: []string{"f", "g", "h"}, Outgoing: map[string][]*manifest.Body{"main": {&old.Body}}}
-	if stopped := StoppedBy(&waiting.Body, revoking(waiting, "h"), c); len(stopped) > 0 {
+	if stopped := StoppedBy(waiting, revoking(waiting, "h"), c); len(stopped) > 0 {
 		t.Errorf("it stops %q", stopped)
+	}
+}
+
+func TestRevokingAVoterStopsNothingWhereAgentsConnectOnlyToVote(t *testing.T) {
+	m := withVoters("a-b b-c c-d d-e e-a a-c", 5)
+	c := Condition{Silent: map[string][]string{"main": {"a", "b", "c", "d", "e"}}}
+	if stopped := StoppedBy(m, revoking(m, "e"), c); len(stopped) > 0 {
+		t.Errorf("it stops %q", stopped)
+	}
+}
+
+func TestRevocationCountsOnNoAgentThatTheSameDraftAdds(t *testing.T) {
+	m := withVoters("a-b b-c c-d d-a", 4)
+	draft := revoking(m, "d")
+	for host, name := range []string{"a2", "b2", "c2"} {
+		draft.Authorities[0].Voters = append(draft.Authorities[0].Voters, manifest.AgentID(len(draft.Agents)))
+		draft.Agents = append(draft.Agents, manifest.Agent{Name: name, Host: manifest.HostID(host)})
+	}
+	if stopped := StoppedBy(m, draft, Condition{}); len(stopped) != 1 {
+		t.Errorf("with three of six agents it stops %q", stopped)
 	}
 }
