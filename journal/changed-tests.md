@@ -677,6 +677,7 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The expected failures of LG8, LN9, LN11 and LW3's first try, and `TestCloseOntoAFaultNeedsAttention` | The first four must now pass, and the last goes on to an `acknowledge` | Stricter. No story or judge was eased |
 | `TestMessagesWithRoomArriveBehindAFlooderOnThinChains`, the expected failure of [KL2](bugs/KL2-messages-refused-with-room.md) | It has two more seeds, since its five had come to pass by a change of timing. On 14 fresh seeds, 310 owed messages and 14 rounds are missed, and 199 and 20 by 8671e1ed | Stricter: it keeps every old seed, and the same judge. A second reader has since agreed, and ran it: seed 4 refuses 45 messages that M2 owes. The first failing seed ends the test, so the other six are only a reserve, and a fix must pass all seven |
 | `TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse` | It demanded that a revocation be drafted at a host that hears no neighbour, which is [WO4](bugs/WO4-revocation-passes-when-the-host-cannot-tell.md). Now that takes `--even-if-voting-stops` | Stricter: the old demand stays under that flag. No second reader has checked this row |
+| `TestRestagingKeepsTheNewestFileThatTheOldGatewayCanRun` | The old gateway is now version 7, so the key that it cannot read is `health.blind`. With `closer` the test demanded [WO2](bugs/WO2-way-back-puts-back-the-file-of-version-6.md) | As strict: a new test demands that version 6's copy is kept too. No second reader has checked this row |
 | The console's tests | They wait for the console's port before the browser opens it. One was once refused there, among full cores. They had waited only for the API, which we take for the cause | As strict: no demand changed, and a port that never opens still fails. A second reader agrees, but **the cause is not shown.** The race is real, since `serveAll` opens that port last. Yet Chromium's whole start lay between the two steps. The port also closes at each new incarnation, as after [a stall](bugs/CT9-console-tests-hang-after-a-stall.md), while the API's socket stays open. The wait does not cover that, and `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped` has no wait |
 | `TestStuckBreakerThatFillsTheLimitIsMadeUpForByGatewaysOfVersion6` | It went with version 6's count. Its successor had only today's gateways, and only a sag | **Narrower, and it is back** as `…ByGatewaysOfVersion7`, with the same numbers. Ran: it and the next two pass, and fail if the desk takes version 7 for version 6. Their stand-ins differ from today's only in lacking `explains` |
 | `TestRotationAtItsLimitGoesOnThroughAnUpgradeOfTheGateways` | Its successor moved no gateway on, and did not look at the second desk | **It had lost both demands, and is back** under its name, from version 7 |

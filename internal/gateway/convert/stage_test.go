@@ -98,12 +98,28 @@ func TestCoilThatTripsAndClosesStopsTheStaging(t *testing.T) {
 	}
 }
 
+const newHealth = `
+	[health]
+	blind = { device = "rtu", at = "holding 9", type = "uint16" }`
+
+func TestStagingRenewsTheCopyThatTheUpgradeFromVersion6Left(t *testing.T) {
+	dir, of6 := folderWith(t, declared)
+	tooltest.Must(dir.stage())
+	of7 := strings.Replace(of6, "standby = true", `closer = "mill"`, 1)
+	dir.write("g.toml", of7)
+	for range 2 {
+		if tooltest.Must(dir.stage()); dir.read("g.toml.original") != of7 || dir.read("g.toml.original-6") != of6 {
+			t.Errorf("the way back has\n%s\nand the further one\n%s", dir.read("g.toml.original"), dir.read("g.toml.original-6"))
+		}
+	}
+}
+
 func TestRestagingKeepsTheNewestFileThatTheOldGatewayCanRun(t *testing.T) {
 	for _, tables := range []string{rows, declared} {
 		dir, _ := folderWith(t, tables)
 		tooltest.Must(dir.stage())
 		edited := strings.Replace(dir.read("g.toml"), "127.0.0.1:502", "127.0.0.2:502", 1)
-		for _, text := range []string{edited, strings.Replace(edited, "standby = true", `closer = "mill"`, 1)} {
+		for _, text := range []string{edited, edited + newHealth} {
 			dir.write("g.toml", text)
 			if tooltest.Must(dir.stage()); dir.read("g.toml.original") != edited {
 				t.Errorf("after staging\n%s\nthe way back has\n%s", text, dir.read("g.toml.original"))
