@@ -24,6 +24,7 @@ func newArchiveCommand() *cobra.Command {
 		Long: `Copy outcomes, proofs and manifests into a folder that "qmesh verify" checks offline.
 Each run goes on where the folder ends, and changes no file. The first begins with the
 oldest round that the mesh holds. "qmesh prune" then lets each host delete its copies.
+A run may wait for one deadline, so that it holds the rounds that were saved just before.
 
 Exit status: 0 the archive is up to date, 1 some authority's is not, it lacks something,
 or this run went past slots that may never be closed, 2 an error.`,

@@ -252,3 +252,20 @@ func TestArchiveNamesTheTimeOfALeftBranchsTerm(t *testing.T) {
 		wantStatus(t, needsAttention, "tuesday")(mesh.listArchive(kept))
 	})
 }
+
+func TestArchiveThatIsCalledUpToDateHoldsTheRoundJustSaved(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := startPruning(t, withoutArchivers, func(b *manifest.Body) { b.Authorities[0].Deadline = 27 * time.Second }) // Its open slots fill a page.
+		mesh.save("monday", time.Hour)
+		for at, host := range []string{"a", "e"} {
+			folder := t.TempDir()
+			time.Sleep(time.Duration(1+at) * time.Second)
+			mesh.save("before-"+host, time.Hour)
+			wantStatus(t, nil, "")(mesh.archive(folder, host))
+			if said, _ := mesh.listArchive(folder); !strings.Contains(said, "before-"+host) {
+				t.Errorf("the archive of %s holds:\n%s", host, said)
+			}
+		}
+	})
+}

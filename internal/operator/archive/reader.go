@@ -45,6 +45,8 @@ type reader struct {
 	next, below uint64
 	// unusedRuns is how many runs of unused slots it may go past.
 	unusedRuns int
+	// closedBy is when no slot is open any more that had begun before the run. Unless it is zero, the reader waits once for those that hold up an outcome.
+	closedBy time.Time
 	// unsure is the first slot since the last outcome that may be empty.
 	unsure *qmeshv1.Result
 	// unnamed is set if no motion can show that all since then were.
@@ -90,6 +92,31 @@ func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) boo
 		}
 	}
 	return true
+}
+
+// awaitOpen reports whether it has waited for the reader to get past an open slot, behind which a round has ended already.
+// It is given the last page, and whether there may be more.
+func (r *reader) awaitOpen(ctx context.Context, slots []*qmeshv1.Result, more bool) (waited bool, err error) {
+	open := func(slot *qmeshv1.Result) bool { return slot.GetSlot() == r.next && slot.GetState() == client.Open }
+	if r.closedBy.IsZero() || !slices.ContainsFunc(slots, open) {
+		return false, nil
+	}
+	for ahead := *r; err == nil; slots, more, err = ahead.page(ctx) {
+		if slices.ContainsFunc(slots, func(slot *qmeshv1.Result) bool { return slot.GetSlot() > r.next && len(slot.GetEvidence()) > 0 }) {
+			select {
+			case <-time.After(time.Until(r.closedBy)):
+				r.stuck, r.closedBy = nil, time.Time{}
+				return true, nil
+			case <-ctx.Done():
+				return false, ctx.Err()
+			}
+		}
+		if !more || len(slots) == 0 {
+			break
+		}
+		ahead.next = slots[len(slots)-1].GetSlot() + 1
+	}
+	return false, err
 }
 
 // settleEnd extends a bundle over the reader's last slots, if they may be empty and a round beyond them says that they held none.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -34,6 +35,7 @@ type Writer struct {
 	*folder
 	host  Host
 	chain *manifest.Chain
+	began time.Time
 	// index is the next to be signed.
 	index *qmeshv1.ArchiveIndex
 	// overrides are those of the authority that is being archived.
@@ -61,7 +63,7 @@ func NewWriter(ctx context.Context, dir string, host Host) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{folder: f, host: host, chain: chain, index: follow(f.newest)}
+	w := &Writer{folder: f, host: host, chain: chain, began: time.Now(), index: follow(f.newest)}
 	for _, file := range f.files.Listed() { // Some may have been copied in with their own indexes.
 		if !archiveindex.Late(file.GetCovers()) {
 			w.extend(file.GetCovers())
@@ -128,7 +130,8 @@ func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p
 	if err != nil {
 		return p, err
 	}
-	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, overrides: w.overrides, next: p.From, below: below, unusedRuns: maxUnusedRuns}, w.strander(ctx, &p))
+	start := reader{host: w.host, authority: authority, overrides: w.overrides, next: p.From, below: below, unusedRuns: maxUnusedRuns, closedBy: w.closedBy(authority)}
+	err = w.walk(ctx, &p, start, w.strander(ctx, &p))
 	if err == nil {
 		err = w.recheck(ctx, &p, authority, recheckFrom)
 	}
@@ -137,6 +140,16 @@ func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p
 		w.index.Complete = append(w.index.Complete, authority)
 	}
 	return p, err
+}
+
+// closedBy returns when each slot of an authority that had begun before this run is past its deadline. A round may open as its slot ends.
+func (w *Writer) closedBy(authority string) time.Time {
+	id, known := w.chain.Latest().AuthorityByName(authority)
+	if !known {
+		return w.began
+	}
+	a := &w.chain.Latest().Authorities[id]
+	return w.began.Add(a.Period + a.Deadline)
 }
 
 // strander returns a function that notes slots which the archive goes past.
@@ -214,7 +227,11 @@ func (w *Writer) writeSettled(ctx context.Context, p *Progress, r *reader) error
 			if err != nil {
 				return err
 			}
-			more = r.addSettled(bundle, slots) && full
+			if r.addSettled(bundle, slots) {
+				more = full
+			} else if more, err = r.awaitOpen(ctx, slots, full); err != nil {
+				return err
+			}
 		}
 		if err := r.settleEnd(ctx, bundle); err != nil {
 			return err
