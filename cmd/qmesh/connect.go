@@ -141,6 +141,8 @@ func (t *target) agent(ctx context.Context, name string) (*client.Conn, string, 
 	defer cancel()
 	who, err := client.Service(conn, credential, qmeshv1connect.NewAgentServiceClient).Describe(ctx, connect.NewRequest(&qmeshv1.DescribeRequest{}))
 	switch {
+	case connect.CodeOf(err) == connect.CodeUnauthenticated && name != "" && credential == os.Getenv(credentialVariable):
+		err = fmt.Errorf("this host refuses the credential in $%s: it may have been replaced, or be another host's", credentialVariable)
 	case connect.CodeOf(err) == connect.CodeUnauthenticated && name != "":
 		err = fmt.Errorf("this host has no agent %q", name)
 	case err != nil:

@@ -3,6 +3,10 @@ package main
 import (
 	"fmt"
 	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // A host joins the two parts again if the first names no authority.
@@ -16,4 +20,17 @@ func TestSplittingARoundLosesNoDigitOfAnID(t *testing.T) {
 			t.Errorf("%s is asked for as %s", round, name)
 		}
 	}
+}
+
+func TestReplacedCredentialIsNotCalledAMissingAgent(t *testing.T) {
+	tooltest.Slow(t)
+	t.Setenv(credentialVariable, "")
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		mesh.AwaitReady("a", "b")
+		old := tooltest.Must(typed("credential a --dir %s", mesh.Folder("a")))
+		tooltest.Must(typed("credential a --replace --dir %s", mesh.Folder("a")))
+		t.Setenv(credentialVariable, old)
+		wantFailure(t, refusalOf("propose main m --as a --dir %s", mesh.Folder("a")), "refuses the credential in $"+credentialVariable)
+	})
 }

@@ -1008,6 +1008,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WO4](WO4-revocation-passes-when-the-host-cannot-tell.md) | A revocation passed when the host that was asked could not tell | fixed |
 | [WO2](WO2-way-back-puts-back-the-file-of-version-6.md) | The way back put back a gateway's file of version 6 | fixed |
 | [WO5](WO5-archive-lacks-the-last-rounds.md) | `archive` exited with 0, and lacked rounds that were saved just before | fixed |
+| [WO6](WO6-merged-cells-and-rt-are-misread.md) | Merged cells and "Delay (RT)" were misread in silence | fixed |
+| [WO7](WO7-office-says-misleading-things.md) | Four things that the office said were misleading | fixed |
 | [JX2](JX2-not-enrolled-passed-for-notes.md) | A column headed "Not enrolled" passed for notes | fixed |
 | [JX3](JX3-remark-hid-a-headings-unit.md) | "Usual MW (winter)" was said to lack a unit | fixed |
 | [ZP3](ZP3-own-stall-passes-for-silence.md) | A host took its own stall for another's silence | fixed |

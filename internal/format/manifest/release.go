@@ -193,7 +193,11 @@ func (s *Switch) facts() (lines []string) {
 	lines = append(lines, "hosts "+s.String())
 	for _, r := range releases {
 		for _, build := range r.Builds {
-			lines = append(lines, fmt.Sprintf("release %q: SHA-256 %v on %s, for formats up to %d", r.Name, build.SHA256, build.Architecture, r.Reads))
+			line := fmt.Sprintf("release %q: SHA-256 %v on %s", r.Name, build.SHA256, build.Architecture)
+			if r.Reads > 0 {
+				line += fmt.Sprintf(", for formats up to %d", r.Reads)
+			}
+			lines = append(lines, line)
 		}
 	}
 	return lines

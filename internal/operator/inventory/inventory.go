@@ -78,6 +78,8 @@ type reader struct {
 	authorities                map[string]*Authority
 	seen                       map[[3]string]bool // Authority, agent and role.
 	hashed                     string             // The first name at the start of a row that begins as a comment does.
+	above                      [2]string          // The authorities of the last two rows, the nearer first.
+	merged                     string             // A note on the first row that may lie under a merged cell.
 }
 
 func parse(text string) (*Inventory, error) {
@@ -109,6 +111,9 @@ func parse(text string) (*Inventory, error) {
 		return nil, err
 	}
 	r.Notes = append(r.Notes, leftOut...)
+	if r.merged != "" {
+		r.Notes = append(r.Notes, r.merged)
+	}
 	if r.hashed != "" {
 		r.Notes = append(r.Notes, fmt.Sprintf(`%.60q is read as a name, like any other cell that begins with "#" and no space; to leave a row out, begin it with "# "`, r.hashed))
 	}
@@ -129,6 +134,7 @@ func (r *reader) addRow(row sheet.Row) error {
 	if strings.HasPrefix(row[0], "#") && slices.Contains([]string{agent.Name, agent.Host, name}, row[0]) {
 		r.hashed = cmp.Or(r.hashed, row[0])
 	}
+	r.noteMerged(agent, name)
 	if name == "" {
 		if role := row.Cell(r.role); role != "" {
 			return fmt.Errorf("agent %q has the role %q but no authority", agent.Name, role)
@@ -150,6 +156,14 @@ func (r *reader) addRow(row sheet.Row) error {
 		}
 	}
 	return r.readSettings(a, row)
+}
+
+// noteMerged looks for what a spreadsheet saves of a merged cell: its text on one row, and nothing on the next.
+func (r *reader) noteMerged(agent Agent, authority string) {
+	if r.merged == "" && authority == "" && r.above[0] != "" && r.above[0] != r.above[1] {
+		r.merged = fmt.Sprintf("the row of agent %.60q names no authority, so it gives no vote: if its cell is merged with %.60q above, write that on each row", agent.Name, r.above[0])
+	}
+	r.above = [2]string{authority, r.above[0]}
 }
 
 func (r *reader) addAgent(agent Agent, row sheet.Row) error {

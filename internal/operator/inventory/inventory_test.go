@@ -137,3 +137,13 @@ func TestWhatMayBeMeantOtherwiseIsRemarkedOnOrLeftAsBefore(t *testing.T) {
 		t.Errorf(`a column that says "no" leaves the archivers as they were: %v`, err)
 	}
 }
+
+func TestMergedCellsOfAnAuthorityAreRemarkedOn(t *testing.T) {
+	const file = "agent,host,authority,role\na,x,north,both\n"
+	for rows, merged := range map[string]bool{"b,y,,\nc,z,,\n": true, "b,y,north,\nc,z,,\n": false} {
+		inv, err := parse(file + rows)
+		if err != nil || strings.Contains(strings.Join(inv.Notes, ""), `merged with "north"`) != merged {
+			t.Errorf("with %q it reads %+v, %v", rows, inv, err)
+		}
+	}
+}

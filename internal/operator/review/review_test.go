@@ -106,6 +106,23 @@ func TestAChangeOfArchiversIsListed(t *testing.T) {
 	}
 }
 
+func TestReadmissionSaysThatAnArchiverIsStillMissing(t *testing.T) {
+	was := manifest.Body{Number: 2, Hosts: []manifest.Host{{Name: "a"}, {Name: "b", Retired: true}}, Archivers: []manifest.HostID{0}}
+	now := manifest.Body{Number: 3, Hosts: []manifest.Host{{Name: "a"}, {Name: "b"}}, Archivers: was.Archivers}
+	if got := strings.Join(comparison{was: &was, now: &now}.settingRisks(), "\n"); !strings.Contains(got, "names it again") {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestWayBackNamesNoFormatForTheReleaseThatItLeaves(t *testing.T) {
+	chain, last := first(t, "a-b b-c c-d d-a")
+	draft, builds := last.Next(time.Now(), ""), []manifest.Build{{Architecture: "amd64"}}
+	draft.Switch = manifest.Switch{From: manifest.Release{Name: "8", Builds: builds}, To: manifest.Release{Name: "7", Reads: 6, Builds: builds}, At: sim.Epoch}
+	if text := strings.Join(Lines(chain, &draft.Body, true), "\n"); strings.Contains(text, "up to 0") || !strings.Contains(text, "for formats up to 6") {
+		t.Errorf("got%s", text)
+	}
+}
+
 func TestOnlyADraftThatChangesNothingIsSaidTo(t *testing.T) {
 	chain, last := first(t, "a-b b-c c-d d-a")
 	draft := last.Next(time.Now(), "")

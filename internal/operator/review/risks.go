@@ -219,13 +219,27 @@ func heaviest(b *manifest.Body, id int) (host, most int) {
 	return host, most
 }
 
+func (c comparison) bringsHostBack() bool {
+	for id, host := range c.was.Hosts {
+		if host.Retired && c.now.Active(manifest.HostID(id)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c comparison) settingRisks() (lines []string) {
 	was, now := c.was, c.now
 	if !slices.Equal(was.Archivers, now.Archivers) {
 		lines = append(lines, "archivers, on whose word hosts delete tallies: "+now.HostNames(now.Archivers))
 	}
-	if len(now.Archivers) < 2 && (now.Number == 1 || len(was.Archivers) != len(now.Archivers)) {
-		lines = append(lines, "fewer than two archivers, so hosts delete no tallies by themselves and their disks fill")
+	const tooFew = "fewer than two archivers, so hosts delete no tallies by themselves and their disks fill"
+	switch {
+	case len(now.Archivers) >= 2:
+	case now.Number == 1 || len(was.Archivers) != len(now.Archivers):
+		lines = append(lines, tooFew)
+	case c.bringsHostBack():
+		lines = append(lines, tooFew+": a host that returns archives only if --archiver or the inventory names it again")
 	}
 	if now.Number > 1 && was.Settings.Version != now.Settings.Version {
 		lines = append(lines, fmt.Sprintf("the format becomes version %d; first upgrade any host, gateway, actuator or verifier that does not speak it", now.Settings.Version))

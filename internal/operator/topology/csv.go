@@ -158,7 +158,7 @@ func (c columns) addRow(row sheet.Row, d *draft) error {
 
 // These match what a heading's brackets say of a delay, beside its unit.
 var (
-	roundTrip = regexp.MustCompile(`(?i)[\s,;]*\b(round[\s_-]*trip|rtt|rtd|(two|2)[\s_-]*way|both ways|ping)\b( time)?[\s,;]*`)
+	roundTrip = regexp.MustCompile(`(?i)[\s,;]*\b(round[\s_-]*trip|rt[tdl]?|r/t|(two|2)[\s_-]*way|both ways|ping)\b( time)?[\s,;]*`)
 	halved    = regexp.MustCompile(`(?i)half|[/÷]\s*2|0?[.,]5`)
 	oneWay    = regexp.MustCompile(`(?i)[\s,;]*\b(one|1)[\s_-]*way\b[\s,;]*`)
 )

@@ -141,7 +141,7 @@ func TestDelaysAndRatesTakeTheUnitsOfTheirHeadings(t *testing.T) {
 }
 
 func TestRoundTripCountsAsTwiceTheDelay(t *testing.T) {
-	for heading, cell := range map[string]string{"Latency (round trip)": "600 ms", "Latency (RTT)": "600ms", `"Delay (ms, round-trip)"`: "600", "Latency ms (RTT)": "600", "Latency (one way)": "300 ms"} {
+	for heading, cell := range map[string]string{"Latency (round trip)": "600 ms", "Latency (RTT)": "600ms", "Delay (RT)": "600 ms", `"Delay (ms, round-trip)"`: "600", "Latency ms (RTT)": "600", "Latency (one way)": "300 ms"} {
 		mesh, err := Parse("m.csv", strings.NewReader("a,b,"+heading+"\n1,2,"+cell+"\n"))
 		if err != nil || mesh.Links[0].Delay != 300*time.Millisecond {
 			t.Errorf("%s: got %+v, %v", heading, mesh, err)
