@@ -46,7 +46,7 @@ About 60 stories were read. The bugs are named by their symptoms, and no fix was
 
 On the fixed code it then found the bugs whose ids begin with LN. Failures there fell from 23 of 300 to 16 of 500, and then to 5 of 600, which were LN10 and LN11.
 Another 40, drawn without `all-clocks`, showed LN12. So fresh nights still find about one bug in some hundreds, and the 10,000 that this work aimed at have not been played.
-Seeds 910001 to 910400 later failed 4 times. One was LN16, two were LN17, and one was LN18.
+Seeds 910001 to 910400 later failed 4 times. One was LN16, two were LN17, and one was LN18. Another 184 had one failure, which was LN20.
 CI plays the first 40 of those 600, which meet no open bug. It leaves out the kind `old-reports`, whose screens are often in doubt of a reserve, as LN19 tells.
 
 ## Each rule is needed

@@ -1254,6 +1254,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN17](LN17-sags-feeder-counts-as-the-orders.md) | A feeder that a sag had opened was counted as the order's | fixed |
 | [LN18](LN18-report-from-fast-clocks-answers-a-later-step.md) | A report from while all clocks ran ahead passed for the answer to a later step | fixed |
 | [LN19](LN19-reserve-of-version-7-is-called-shed.md) | A reserve at rest was still called shed, beside a gateway of version 7 | fixed |
+| [LN20](LN20-new-desk-does-not-give-way.md) | A desk on a new disk went on with an order after SCADA had taken over | fixed |
 | [WG1](WG1-rotation-relieves-a-feeder-that-cannot-close.md) | A rotation relieved a feeder whose gateway's disk or meter had failed | fixed |
 | [WG2](WG2-shed-by-hand-exits-0-beside-an-old-file.md) | A shed by hand exited with 0, though an old file left a feeder of its stage closed | fixed |
 | [WG3](WG3-gateway-with-no-row-closes-by-its-old-file.md) | A gateway that had lost its last row closed by its old file | fixed |

@@ -19,13 +19,22 @@ func (d *Desk) standing(now time.Time) (p *planner, dispatcher string) {
 			p.rights, dispatcher = rights, agent
 		}
 	}
-	if slices.ContainsFunc(p.feeders, func(f *feeder) bool {
-		return f.turn.overruled(p.began) && d.stoodStill(latest(p.began, cmp.Or(f.turn.EarliestOn, f.turn.On)), f.turn.On)
-	}) {
+	if slices.ContainsFunc(p.feeders, p.closedInAStall) {
 		d.Yielded = p.began
 	}
 	p.noteRetrips()
 	return p, dispatcher
+}
+
+// closedInAStall reports whether a person may have closed one of the order's feeders while that stood still.
+// A desk that has missed the time off goes by the gateway's dates.
+func (p *planner) closedInAStall(f *feeder) bool {
+	t := f.turn
+	if t.Held && t.Failed != "" && t.On.IsZero() && f.overruled {
+		s, _ := p.sight(f.at, p.now) // It has said so.
+		return s.Mover.At.After(t.Tripped) && p.stoodStill(latest(p.began, t.Tripped, s.Moved), s.Mover.At)
+	}
+	return t.overruled(p.began) && p.stoodStill(latest(p.began, cmp.Or(t.EarliestOn, t.On)), t.On)
 }
 
 func (p *planner) rightsOf(agent string) (_ step.Rights, granted bool) {

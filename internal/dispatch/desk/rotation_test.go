@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
 
 func TestFeederThatClosedLateGoesToTheEndOfTheLine(t *testing.T) {
@@ -59,6 +61,30 @@ func TestOrderOpensNoMoreOncePeopleHaveSwitchedWhileItStoodStill(t *testing.T) {
 	w.wantConcern(0, "somebody has closed a shed feeder while the order stood still")
 	w.order(0, 20, 0)
 	w.wantOff("f1 f2")
+}
+
+func TestDeskOnANewDiskGivesWayToACloseInAStallThoughItNeverSawTheFeederOff(t *testing.T) {
+	for _, inTheStall := range []bool{true, false} {
+		w := newWorld(t, 100, tens(6)...)
+		w.order(0, 20, 0)
+		w.run(time.Minute)
+		closeByHand := func() {
+			w.byHand(0, report.Closed)
+			w.breakers[0].Mover = &report.Mover{By: report.ByOther, To: report.Closed, At: w.now}
+		}
+		w.desks[0], w.desks[1] = nil, nil
+		if w.run(time.Minute); inTheStall {
+			closeByHand()
+		}
+		w.run(5 * time.Second)
+		w.propose(0, &step.Step{Order: w.ledger.Newest().Order, Since: w.ledger.Newest().Began().UnixMilli(), After: w.ledger.Newest().Slot, Keep: []int{0, 1}})
+		if w.run(5 * time.Second); !inTheStall {
+			closeByHand()
+		}
+		w.start(0, desk.Memory{})
+		w.run(2 * time.Minute)
+		w.wantOff(map[bool]string{true: "f1", false: "f1 f2"}[inTheStall])
+	}
 }
 
 func TestStuckBreakerIsMadeUpForInASagThoughItFillsTheLimit(t *testing.T) {
