@@ -676,23 +676,21 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `TestMessagesHaveTheirPublishedEncoding` of calls | A call has one more byte, which marks a sounding | As strict. The bytes are those of [the reference](../spec/routing.md) |
 | The expected failures of LG8, LN9, LN11 and LW3's first try, and `TestCloseOntoAFaultNeedsAttention` | The first four must now pass, and the last goes on to an `acknowledge` | Stricter. No story or judge was eased |
 | `TestMessagesWithRoomArriveBehindAFlooderOnThinChains`, the expected failure of [KL2](bugs/KL2-messages-refused-with-room.md) | It has two more seeds, since its five had come to pass by a change of timing. On 14 fresh seeds, 310 owed messages and 14 rounds are missed, and 199 and 20 by 8671e1ed | Stricter: it keeps every old seed, and the same judge. A second reader has since agreed, and ran it: seed 4 refuses 45 messages that M2 owes. The first failing seed ends the test, so the other six are only a reserve, and a fix must pass all seven |
-| `TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse` | It demanded that a revocation be drafted at a host that hears no neighbour, which is [WO4](bugs/WO4-revocation-passes-when-the-host-cannot-tell.md). Now that takes `--even-if-voting-stops` | Stricter: the old demand stays under that flag. No second reader has checked this row |
-| `TestRestagingKeepsTheNewestFileThatTheOldGatewayCanRun` | The old gateway is now version 7, so the key that it cannot read is `health.blind`. With `closer` the test demanded [WO2](bugs/WO2-way-back-puts-back-the-file-of-version-6.md) | As strict: a new test demands that version 6's copy is kept too. No second reader has checked this row |
+| `TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse` | It demanded that a revocation be drafted at a host that hears no neighbour, which is [WO4](bugs/WO4-revocation-passes-when-the-host-cannot-tell.md). Now that takes `--even-if-voting-stops` | Stricter: the old demand stays under that flag. A second reader has since agreed |
+| `TestRestagingKeepsTheNewestFileThatTheOldGatewayCanRun` | The old gateway is now version 7, so the key that it cannot read is `health.blind`. With `closer` the test demanded [WO2](bugs/WO2-way-back-puts-back-the-file-of-version-6.md) | As strict: a new test demands that version 6's copy is kept too. A second reader has since agreed |
 | The console's tests | They wait for the console's port before the browser opens it. One was once refused there, among full cores. They had waited only for the API, which we take for the cause | As strict: no demand changed, and a port that never opens still fails. A second reader agrees, but **the cause is not shown.** The race is real, since `serveAll` opens that port last. Yet Chromium's whole start lay between the two steps. The port also closes at each new incarnation, as after [a stall](bugs/CT9-console-tests-hang-after-a-stall.md), while the API's socket stays open. The wait does not cover that, and `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped` has no wait |
 | `TestStuckBreakerThatFillsTheLimitIsMadeUpForByGatewaysOfVersion6` | It went with version 6's count. Its successor had only today's gateways, and only a sag | **Narrower, and it is back** as `…ByGatewaysOfVersion7`, with the same numbers. Ran: it and the next two pass, and fail if the desk takes version 7 for version 6. Their stand-ins differ from today's only in lacking `explains` |
 | `TestRotationAtItsLimitGoesOnThroughAnUpgradeOfTheGateways` | Its successor moved no gateway on, and did not look at the second desk | **It had lost both demands, and is back** under its name, from version 7 |
 | `TestFeederThatVersion6CountsAndACrewHasOpenedIsNoPartOfALaterOrder` | `TestUnreleasedFeederThatACrewHasOpenedIsNoPartOfALaterOrder` has the same steps and demands, with today's gateways | As strict for those. It is back for the older ones, as `TestFeederThatVersion7Counts…` |
 | `TestFleetOfVersion6SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` | `TestFleetOfVersion7Switches…` has its whole body, from 90591010 | Stricter: the gateways also move on while all is shed, and must then restore |
 | `TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` | The same successor | As strict for the switch. It also demanded that version 5's permits be left to a crew, which is [EL5](bugs/EL5-upgrade-ends-the-permits.md), and shed once more on the new gateways. Version 7's permits must hold. No test now opens the store of a host that ran version 6 |
-| `TestGatewayWhoseClockIsHoursFastObeysAShed`, the expected failure of IG5 | It must pass, and its bench has voters that tell the time. So have the nights | Stricter. The other tests of clocks keep voters that do not |
-| `TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment` | It became `TestOnlyAStepsTripWaitsForAHungDiskAndOnlyUntilThatPages`. A dispatcher's trip on a hung disk has 2.5 s in place of 0.26 s, and the disk must page | Looser in that time, which is the cost of the fix of [LW3](bugs/LW3-crash-at-a-trip-sheds-one-too-many.md). A sag's trip is judged more strictly. No second reader has checked this row |
-| `TestMessagesWithRoomArriveBehindAFlooderOnThinChains`, the expected failure of [KL2](bugs/KL2-messages-refused-with-room.md) | It has two more seeds, since its five had come to pass by a change of timing. On 14 fresh seeds, 310 owed messages and 14 rounds are missed, and 199 and 20 by 8671e1ed | Stricter: it keeps every old seed. No second reader has checked this row |
-| The console's tests | They wait for the console's port before the browser opens it. One was once refused there, among full cores. They had waited only for the API, which we take for the cause | As strict: no demand changed. No second reader has checked this row |
-| The schedules' judge of one agent's order | A decision that is saved by a round which had opened before its agent named an earlier slot for another keeps the rank that it had then | As strict, and the old one was wrong on 7705626: no host can put behind what has opened already. A decision that is saved by any later round is ranked as before. No second reader has checked this row |
-| `TestLivingProgramLosesAtMostOneTryToANewerOne` | A batch with no session, on a new connection that a newer one has passed, must be sent back, and is then taken on that connection | The old demand was [WR2](bugs/WR2-same-text-passes-for-a-repeat.md): the host cannot tell that batch from a dead program's. So it is stricter on order, and weaker on tries in two of its eight variants. No second reader has checked this row |
+| `TestGatewayWhoseClockIsHoursFastObeysAShed`, the expected failure of IG5 | It must pass, and its bench has voters that tell the time. So have the nights | It must now pass, but a second reader notes that its story has changed: with voters that tell no time, as those of version 7, the shed is still missed. The other tests of clocks keep voters that do not |
+| `TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment` | It became `TestOnlyAStepsTripWaitsForAHungDiskAndOnlyUntilThatPages`. A dispatcher's trip on a hung disk has 2.5 s in place of 0.26 s, and the disk must page | Looser in that time, which is the cost of the fix of [LW3](bugs/LW3-crash-at-a-trip-sheds-one-too-many.md). A sag's trip is judged more strictly. A second reader confirms that it is looser |
+| The schedules' judge of one agent's order | A decision that is saved by a round which had opened before its agent named an earlier slot for another keeps the rank that it had then | As strict, and the old one was wrong on 7705626: no host can put behind what has opened already. A decision that is saved by any later round is ranked as before. A second reader has since agreed |
+| `TestLivingProgramLosesAtMostOneTryToANewerOne` | A batch with no session, on a new connection that a newer one has passed, must be sent back, and is then taken on that connection | The old demand was [WR2](bugs/WR2-same-text-passes-for-a-repeat.md): the host cannot tell that batch from a dead program's. So it is stricter on order, and weaker on tries in two of its eight variants. A second reader has since agreed that the old demand was wrong. It is now named `TestLivingProgramGetsPastANewerOneOnItsConnectionOrInItsSession` |
 | The second expected failure of [PS3](bugs/PS3-message-sent-again-gets-a-gap.md) | It puts an image back, in place of a new disk | The old story gets no `queued` now, and is an ordinary test: `TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks` |
 | The tests of [UA10](bugs/UA10-late-old-host-makes-a-false-gap.md), and its expected failure | The sender's host loses its disk, where it only restarted | Harder. With its disk it now remembers the session, so they would pass whatever the old host did. The old story is an ordinary test |
-| The console's tests, again | `browsertest.Open` waits out a closed port for all of them, in place of the wait that most had | As strict: an HTTP error is not tried again, and the page that loads is judged as before. Only the faults of a page whose script got no answer are dropped. No second reader has checked this row |
-| The tests of earlier releases | They also open networks of d3151040 and 90591010, so a store of version 6 is opened again. The second has stored format 6, and two proposals that wait | Stricter. `incident` must still say "may lack proofs" of the five older archives. Of these two, which note whom their host heard, it must say so only in a report on that host. No second reader has checked this row |
+| The console's tests, again | `browsertest.Open` waits out a closed port for all of them, in place of the wait that most had | As strict: an HTTP error is not tried again, and the page that loads is judged as before. Only the faults of a page whose script got no answer are dropped. A second reader has since agreed |
+| The tests of earlier releases | They also open networks of d3151040 and 90591010, so a store of version 6 is opened again. The second has stored format 6, and two proposals that wait | Stricter. `incident` must still say "may lack proofs" of the five older archives. Of these two, which note whom their host heard, it must say so only in a report on that host. A second reader has since agreed |
 | `check-wide-1` and `check-wide-2` | CI has 8 cores now, and runs them only on 32, or if they are named | The same runs and checks, but no longer in every CI. They took 2,500 to 5,100 s of processor time each, within about five minutes of real time |
 | `tooltest.ExpectFailure` | Its process may take 30 minutes, for 10 | As strict: that limit only detects a hang, and the test now shares a quarter as many cores |

@@ -11,5 +11,5 @@ Found by a model-run test of the upgrade, on real hosts.
 - **Fix.** A retry says how long ago it was first written, and a host that has no place for it gives it that one. The same covers the retries of `Decide` when a disk is lost before any copy has left, and those that a starting host refused before it knew their caller.
 - **Tests.** `TestRetriesThatSayTheirAgeKeepTheirOrderThoughNoPlaceIsLeft` and `TestOnlyARetrySaysWhenItWasFirstTried`. In three runs of the script, two saved all five in order, and one refused the second.
 - **Cost.** One more field in a session's call. A retry that reconnects after a later one has opened is refused.
-- **What is left.** A program that does not say its age. The expected failure of [OP1](OP1-order-is-forgotten-beyond-its-copies.md) shows the same: a retry that looks new.
+- **What is left.** A program that does not say its age, or whose host restarts once more between the later round and its retry. The expected failure of [OP1](OP1-order-is-forgotten-beyond-its-copies.md) shows the same: a retry that looks new.
 - **Not built.** To open only one of an agent's unknown ids just after the switch. That would refuse new ones too, and a host cannot tell a start after version 7 from one after a move by hand.

@@ -8,7 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestLivingProgramLosesAtMostOneTryToANewerOne(t *testing.T) {
+func TestLivingProgramGetsPastANewerOneOnItsConnectionOrInItsSession(t *testing.T) {
 	for variant := range 8 {
 		http2, reconnects, session := variant&1 != 0, variant&2 != 0, uint64(variant&4)
 		all := successors{}
