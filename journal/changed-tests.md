@@ -694,3 +694,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The tests of earlier releases | They also open networks of d3151040 and 90591010, so a store of version 6 is opened again. The second has stored format 6, and two proposals that wait | Stricter. `incident` must still say "may lack proofs" of the five older archives. Of these two, which note whom their host heard, it must say so only in a report on that host. A second reader has since agreed |
 | `check-wide-1` and `check-wide-2` | CI has 8 cores now, and runs them only on 32, or if they are named | The same runs and checks, but no longer in every CI. They took 2,500 to 5,100 s of processor time each, within about five minutes of real time |
 | `tooltest.ExpectFailure` | Its process may take 30 minutes, for 10 | As strict: that limit only detects a hang, and the test now shares a quarter as many cores |
+| `TestMessageForAMovedReceiverWaitsOnlyForTheOldHostsAnswer` | With the old host down, the message must come within 4 s, for 7 s | Stricter. No second reader has checked this row |

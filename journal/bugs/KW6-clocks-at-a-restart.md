@@ -9,8 +9,10 @@ It now asks whenever its own clock or half of all would let the message live, or
 `TestNoDisputedClockAtTheReceiversRebootEndsAMessageEarly` failed in four forms before. Such a message travels twice, and its gap waits for its sender's host. If that has lost it, its agent gets a second to repeat it, or 10 s at an even split.
 
 **What is left.** A message ends early if it is only `queued` and its own host reboots, if both hosts reboot or the sender's loses its disk, or if the receiver's and most of its neighbours' clocks are all fast alike. Its sender is told.
-In the last case that host sees just what it would after a longer outage, and could learn more only by asking after every reboot. In the others no running clock has measured the outage, and the two runs below hold.
+In the last case a fix is left to try, as a second reader found: to ask the sender's host before any restored message ends, also where the clocks agree. In the others no running clock has measured the outage, and the two runs below hold.
 They hold for a small error too: its own clock 30 s ahead reads like its neighbours' 30 s behind after an outage that was 30 s longer. There the host ends the message and says so, since a late command is the greater harm.
+
+**A lead, read and not run.** The sender's host drops `may_be_late` when a Go agent repeats a message, and the receiver's then takes its deadline outright. That deadline is the earlier of the clocks' and the repeat's, and the library gives a repeat only the time that it has left. So it is never too late. A program that sets `no_late_repeats` and repeats with more time, against the API's second rule, is believed up to that time.
 
 **In version 5.** A message whose expiry rests on wall clocks has `may_be_late`. See `TestMessageThatOnlyWallClocksKeepAliveIsMarked`. The rest of this page tells of version 4.
 

@@ -2,15 +2,20 @@
 
 State: partly fixed
 
-Known issue (Sending messages): A message that was queued on an image, put back over a reboot, becomes a gap if its host restarts before it has heard a neighbour that knew its last start. Both ends are told.
+Known issue (Sending messages): A message that was queued on a new disk or an image can become a gap if its host restarts before it has heard a neighbour that remembers its last start. Both ends are told.
 
 **The fix, for a new disk or one that is known to be put back.** Such a host calls no message `queued` until every neighbour has named its lives, since any may be the only one that knows the last. A plain `Send` is answered as soon as the message is `acknowledged`.
 The first sync of a life's messages is now a vouched one. So within one run of the machine, no copy that lacks a life passes for the latest.
 `TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks` failed in both forms before.
 
-**Its cost** is small, since such a host already serves no agent until every neighbour has answered. If the operator ends that wait beside a dead neighbour, a plain send to a host that is away fails until the neighbour returns or is revoked. The message is kept all the same.
+**Its cost** is small, since such a host already serves no agent until every neighbour has answered. If the operator ends that wait beside a dead neighbour, a plain send with a session, to a host that is away, fails until the neighbour returns or is revoked. The message is kept all the same. Status does not name that neighbour.
 
-**What is left** takes three faults: an image that is put back over a reboot, so that the host cannot notice it; the absence of all neighbours that knew its last life; and another restart before one of those is back.
+**What is left** has three forms, and `TestKnownIssuesShowOnlyWithTheirFaults` has each. In the first two a fix is left to try.
+
+- The host and every neighbour that knew its last life all get new disks (WX4, found by a second reader on real hosts). An empty answer from a neighbour that has forgotten counts as one. The host could wait for word from the receiver's host instead, but a neighbour cannot tell yet whether it has forgotten.
+- A send with no session is called `queued` without that wait, since its repeat would be another message ([WX3](WX3-failed-send-is-delivered-twice.md)). It takes a new disk beside a dead neighbour, an operator who ends the wait, and a restart. The host could refuse such a send before taking it, at the cost of all of them while the neighbour is dead.
+
+The third takes three faults: an image that is put back over a reboot, so that the host cannot notice it; the absence of all neighbours that knew its last life; and another restart before one of those is back.
 The two runs at the end of this page show that the gap cannot then be avoided. Nor can the receipt be withheld, since that start looks like every reboot. A reboot beside one dead neighbour would refuse all messages for that neighbour, which are promised to wait for it.
 
 **The first fix, for a new disk.** Such a host already refused its agents until a neighbour had answered ([BC4](BC4-booted-host-refuses-the-operator.md)), but the list of its lives could come later, or be lost.

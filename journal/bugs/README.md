@@ -566,6 +566,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WR3](WR3-deposits-of-many-pairs-are-dropped.md) | Beyond 256 parts, deposits were dropped in silence | fixed |
 | [WR4](WR4-deposit-is-lost-with-its-channel.md) | A deposit was sent once, and was lost with its channel | fixed |
 | [WR6](WR6-old-host-keeps-a-finished-message.md) | A former host kept a finished message while another of its pair waited | partly fixed |
+| [WX2](WX2-new-session-has-no-counterfoil.md) | A new session's message was acknowledged with no counterfoil | fixed |
+| [WX3](WX3-failed-send-is-delivered-twice.md) | A send with no session failed, was kept, and came once for each try | fixed |
+| [WX6](WX6-two-waits-for-one-silent-host.md) | The first message for a moved receiver waited twice for its silent old host | fixed |
 | [ZP1](ZP1-paused-host-panics.md) | A host that was paused while it sent a request for history crashed | fixed |
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |

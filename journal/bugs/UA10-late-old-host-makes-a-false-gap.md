@@ -8,7 +8,7 @@ Known issue (Sending messages): A consumed message can later get a gap marked `m
 `TestNoClockMakesAGapOfAConsumedMessageWhileItsSendersHostHasItsDisk` failed before. It costs a small row for each, which version 7 passes over. A pair keeps 256, and none at the expense of a new session.
 
 **What is left** takes an old host that is down at the move, 256 later sessions, most clocks going back, and the loss of that witness. It goes with the sender's disk, or for room, or was never marked because that host was stopped and given the manifest by hand.
-With a lost disk the two runs below hold in full: the sender's host has an empty disk in both, and the receiver's knows the session in neither.
+A second reader found a fix left to try: the receiver's new host has seen the confirm, and could keep such witnesses too. The two runs below hold only once it has forgotten the session, which it need not.
 
 **The fix before that.** The downtime was only in memory, and went by the host's own clock. At a start, each unfinished stream now gets the date at which others may forget it (`mailbox/downtime.go`). That is stored, and read by the clocks of the host and its neighbours.
 `TestOldHostRemembersItsDowntimeOverAnotherRestart` and `TestOldHostWhoseClockAloneMissedItsDowntimeMakesNoGap` failed before. It costs a small row for each such stream, which version 5 passes over.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Sending messages): An acknowledged message is lost if both hosts lose their disks. It leaves no gap if they were not in touch for a few seconds between the two losses.
+Known issue (Sending messages): An acknowledged message is lost if both hosts lose their disks. It leaves no gap if they were not in touch for seconds between the losses, or beyond 512 sessions of a pair.
 
 **Three more ways to lose the gap** were found by reading, after a check of version 7 had lost 15 messages with the losses 4 s apart, under overload. We did not trace that run.
 
@@ -14,7 +14,12 @@ Known issue (Sending messages): An acknowledged message is lost if both hosts lo
 
 `TestEverySessionLeavesAGapThoughTwoDisksAreLostInQuickSuccession` had 65 gaps of 100 and 16 of 60, and `TestAcknowledgedMessagesThatWaitForRoomLeaveAGap` none. A notice costs a signature and about 100 bytes for each session.
 
-**What is left** needs two lost disks, where `acknowledged` promises to outlast one. If both go at once, every disk and process is as in a mesh in which nothing was sent, so a gap in the one run is false in the other. The next message has `after_start`.
+**What is left** needs two lost disks, where `acknowledged` promises to outlast one. The next message has `after_start`. A second reader found two rests, and each has a fix left to try.
+
+- **Both go at once.** We first wrote that every disk is then as if nothing was sent. That is false: neighbours store each life that took a message. They do not know for whom, how many, or whether it was consumed, so that could give a warning but no gap with numbers. A gap needs the counterfoil on a third host before the acknowledgement. Not tried.
+- **Over 512 waiting sessions of a pair, or 4,096 of a host** (WX5), however far apart the losses are. On real hosts 600 left 512 gaps. With 400 all came, but the next message waited 41 s, since 256 are checked at once and questions come every 10 s. A higher limit alone would lengthen that wait, and each run of the pair scans the list. It needs an index and paced questions. Not tried. `TestKnownIssuesShowOnlyWithTheirFaults` has both stories.
+
+A fourth way to lose the gap was [WX2](WX2-new-session-has-no-counterfoil.md).
 
 **The first fix.** A second after a channel has begun, the receiver's host hands back the [counterfoil](../mail-counterfoils.md) of each waiting stream that the sender's host has not sent again (`mailbox/orphans.go`).
 That stores it until the receiver confirms. It tells of it as a former host of the receiver would: ahead of the pair's next message, or at the expiry. So a later second loss leaves a marked gap, and until then the agent's repeat is delivered as before.

@@ -73,6 +73,9 @@ func (p *peer) mayCheck() bool { return p.checks.Take(p.m.env.Now(), checkGap, c
 
 // counterfoilFor is for a run that is about to leave. One covers all that wait behind it.
 func (m *Mailbox) counterfoilFor(r *outRun) counterfoil {
+	if s := r.stream; !s.begun { // The receiver's host has dropped any that came before it knew the stream.
+		s.begun, s.covered = true, 0
+	}
 	if !r.synced || r.last() <= r.stream.covered {
 		return counterfoil{}
 	}
@@ -87,12 +90,17 @@ func (m *Mailbox) cover(s *outStream) counterfoil {
 // putWritten adds those of the runs that left ahead of their sync. None of them can be acknowledged sooner.
 func (l *outLane) putWritten(w *wire.Writer) {
 	l.put(w)
-	bare := slices.DeleteFunc(slices.Clone(l.streams), func(s *outStream) bool { return len(s.runs) == 0 || s.covered == s.accepted })
+	bare := slices.DeleteFunc(slices.Clone(l.streams), func(s *outStream) bool { return !s.needsCover() })
 	l.written = len(bare) >= maxCovered
 	wire.PutList(w, bare[:min(len(bare), maxCovered)], func(w *wire.Writer, s *outStream) {
 		w.Fixed64(s.Session)
 		l.peer.m.cover(s).put(w)
 	})
+}
+
+// needsCover is false for a stream of which nothing has left. Its first run brings the counterfoil.
+func (s *outStream) needsCover() bool {
+	return len(s.runs) > 0 && s.covered != s.accepted && (s.begun || slices.ContainsFunc(s.runs, func(r *outRun) bool { return r.sentTo != 0 }))
 }
 
 func (p *peer) receiveWritten(r *wire.Reader) {

@@ -218,7 +218,7 @@ func TestMessageThatIsSentJustAfterALostDiskWaitsForTheDeposit(t *testing.T) {
 }
 
 func TestMessageForAMovedReceiverWaitsOnlyForTheOldHostsAnswer(t *testing.T) {
-	for down, most := range map[bool]time.Duration{false: time.Second, true: 7 * time.Second} {
+	for down, most := range map[bool]time.Duration{false: time.Second, true: 4 * time.Second} {
 		mesh, a, c, k := depositAtC(t, long)
 		if k.host.Start(); down {
 			c.Crash()

@@ -25,12 +25,15 @@ func TestKnownIssuesShowOnlyWithTheirFaults(t *testing.T) {
 		{"KW8", `got \["close"\]`, loseTheOnlyDisk},
 		{"PS3", `got \["hello" "gap"\]`, queueInALifeThatMeetsNobody},
 		{"PS3", `got \["hello" "gap"\]`, queueBesideANeighbourThatMissedALife},
+		{"PS3", `got \["hello" "gap"\]`, queueBesideANewNeighbour},
+		{"PS3", `got \["hello" "gap"\]`, queueWithNoSessionOnANewDisk},
 		{"QB11", `got \[\]`, dieBeforeStoring},
 		{"SC4", "are called consumed", confirmWithJoinedGaps},
 		{"TA2", `got \["gap"\]`, loseADiskBehindAMovedReceiver},
 		{"TM1", "a gap followed", crashWithOldWrites},
 		{"UA10", `got \["gap"\]`, returnAmongSlowClocks},
 		{"WA2", `got \["close"\]`, loseBothDisks},
+		{"WA2", "512 of 513", loseBothDisksWithManySessions},
 		{"WR6", "still has", expireInADeposit},
 		{"YM1", `got \["close" "open\?"\]`, holdAMessageOverLostDisks},
 	} {
@@ -129,6 +132,47 @@ func loseBothDisks(t *testing.T, both bool) {
 	mesh := newCrowd()
 	postUntil(t, mesh, mesh.Host("a"), toHere(1), "open", long, mailbox.Acknowledged)
 	wantOpenOrItsGap(t, mesh, map[string]bool{"a": true, "c": both})
+}
+
+func loseBothDisksWithManySessions(t *testing.T, tooMany bool) {
+	sessions := map[bool]int{false: 512, true: 513}[tooMany]
+	if gaps := gapsAfterTwoLosses(t, uint64(sessions), 15*time.Second); gaps != sessions {
+		t.Errorf("%d of %d sessions left a gap", gaps, sessions)
+	}
+}
+
+func queueBesideANewNeighbour(t *testing.T, isNew bool) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 4*time.Second)
+	k.host.Crash()
+	if restart(a, sim.NewDisk()); isNew {
+		restart(mesh.Host("b"), sim.NewDisk())
+	}
+	postUntil(t, mesh, a, toHere(2), "open", long, mailbox.Queued)
+	restart(a, nil)
+	k.host.Start()
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open")
+}
+
+func queueWithNoSessionOnANewDisk(t *testing.T, restarts bool) {
+	mesh := newTriangle()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	b.Crash()
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 4*time.Second)
+	k.host.Crash()
+	restart(a, sim.NewDisk())
+	b.Start()
+	mustPost(t, a, toHere(0), 0, "open")
+	if mesh.Run(4 * time.Second); restarts {
+		restart(a, nil)
+	}
+	k.host.Start()
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open")
 }
 
 func queueInALifeThatMeetsNobody(t *testing.T, alone bool) {

@@ -148,6 +148,23 @@ func TestEverySessionLeavesAGapThoughTwoDisksAreLostInQuickSuccession(t *testing
 	}
 }
 
+// The second session is written in the same save as the first, whose message alone has left by then.
+func TestSessionThatBeginsBehindWordOfASaveLeavesAGap(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	postUntil(t, mesh, a, toHere(1), "hello", long, mailbox.Acknowledged)
+	postAhead(t, mesh, a, toHere(2), 1, "ahead")
+	mesh.Run(20 * time.Millisecond)
+	mustPost(t, a, toHere(3), 1, "open")
+	mesh.Run(3 * time.Second)
+	restart(a, sim.NewDisk())
+	mesh.Run(3 * time.Second)
+	restart(k.host, sim.NewDisk())
+	mustPost(t, a, toHere(4), 1, "close")
+	k.pollFor(mesh, 15*time.Second)
+	k.want(t, "gap", "gap", "gap", "close?")
+}
+
 // The receiver's host has lost its disk, and has no room to take the messages again.
 func TestAcknowledgedMessagesThatWaitForRoomLeaveAGap(t *testing.T) {
 	for want, repeated := range map[string]bool{"gap": false, "open": true} {

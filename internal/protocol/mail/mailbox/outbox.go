@@ -100,6 +100,8 @@ type outStream struct {
 	acknowledged, held uint64
 	// covered is the number of the last counterfoil to leave since the lane was rewound.
 	covered uint64
+	// begun says that a run has left since then.
+	begun bool
 	// noticedOn is the channel that has taken a notice of it.
 	noticedOn spell
 	// life is that of the last run to be finished, which may be the receiver's head.
@@ -210,9 +212,11 @@ const (
 	drawnBits = 48
 )
 
+func (s Stream) drawn() bool { return s.Session>>drawnBits == drawnMark }
+
 // closed reports whether a stream gets no new messages: this host numbered it, and has gone on to another session.
 func (s *outStream) closed() bool {
-	return s.Session>>drawnBits == drawnMark && s.Session != s.lane.session
+	return s.drawn() && s.Session != s.lane.session
 }
 
 // number gives a batch without a session the next numbers of the lane's own.
@@ -386,7 +390,7 @@ func (l *outLane) rewind() {
 	l.peer.abandon(l)
 	l.unsent = nil
 	for _, s := range l.streams {
-		l.unsent, s.covered = append(l.unsent, s.unheld(s.latestDeadline(l.peer.m))...), 0
+		l.unsent, s.covered, s.begun = append(l.unsent, s.unheld(s.latestDeadline(l.peer.m))...), 0, false
 	}
 	sortByPlace(l.unsent)
 	l.askTurn()

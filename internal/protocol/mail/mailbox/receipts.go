@@ -55,8 +55,9 @@ func (m *Mailbox) answerSend(stream Stream, first, last uint64, until time.Durat
 	}, func(s *outStream) []Receipt { return s.describeAll(first, last) })
 }
 
+// queuedTooSoon leaves out messages that this host has numbered. Their agent's repeat would be delivered as well.
 func (m *Mailbox) queuedTooSoon(r Receipt) bool {
-	return r.State == Queued && !m.vouchesForQueued(r.Stream)
+	return r.State == Queued && !r.drawn() && !m.vouchesForQueued(r.Stream)
 }
 
 // vouchesForQueued reports whether a message on this host's disk would still be delivered after a restart.

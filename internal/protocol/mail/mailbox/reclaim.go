@@ -41,6 +41,9 @@ func (m *Mailbox) reclaim(lane *outLane) {
 		former.askForDeposits()
 		lane.reclaims = former
 		m.awaitParts(lane, m.env.Now()+formerGrace, lane.runs()...)
+		if lane.peer != nil {
+			lane.peer.sayOfPair(kindReclaim, lane.pair)
+		}
 	}
 }
 
@@ -50,8 +53,11 @@ func (p *peer) askForDeposits() {
 }
 
 // answerReclaim sends an empty deposit, behind the first parts of those that began with the channel.
-func (p *peer) answerReclaim(pair) {
-	if len(p.deposits) < maxQueuedDeposits {
+// The receiver's present host has a question of its own for the old one, and asks it now, so that the two waits overlap.
+func (p *peer) answerReclaim(agents pair) {
+	if p.maySend(agents) {
+		p.m.askFormerInboxes(agents)
+	} else if agents == (pair{}) && len(p.deposits) < maxQueuedDeposits {
 		p.sayDeposit(kindAllReturned, deposit{})
 	}
 }

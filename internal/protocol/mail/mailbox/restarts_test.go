@@ -255,6 +255,35 @@ func TestNewDiskCallsNoMessageQueuedUntilANeighbourHasNamedItsEarlierLives(t *te
 	}
 }
 
+// A repeat of it would be another message.
+func TestSendWithNoSessionThatANewDiskKeepsDoesNotFail(t *testing.T) {
+	mesh := newTriangle()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	k.host.Crash()
+	restart(a, sim.NewDisk())
+	mesh.Run(time.Second)
+	answers := 0
+	wantQueued := func(receipts []mailbox.Receipt, err error) {
+		if answers++; err != nil || len(receipts) != 1 || receipts[0].State != mailbox.Queued {
+			t.Errorf("its sender was told %+v, %v", receipts, err)
+		}
+	}
+	a.Do(func(n *node.Node) {
+		stream, first, err := n.Mailbox.Send(mailbox.Batch{Stream: toHere(0), Payloads: tooltest.Must(mailbox.Pack([][]byte{[]byte("open")})), Expiry: long})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.Mailbox.BatchReceipts(stream, first, first, wantQueued)
+		n.Mailbox.Receipts(stream, wantQueued)
+	})
+	if mesh.Run(4 * time.Second); answers != 2 {
+		t.Errorf("%d of 2 calls were answered", answers)
+	}
+	k.host.Start()
+	k.pollFor(mesh, 5*time.Second)
+	k.wantTexts(t, "open")
+}
+
 // Only c knows the life that sent "hello", and is down when its sender's host comes back without it.
 func TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks(t *testing.T) {
 	for _, restored := range []bool{false, true} {
