@@ -19,11 +19,16 @@ func (g *Gateway) clocks() switchgear.Clocks {
 			c.Earliest = slices.MinFunc([]time.Time{c.Own, host.Add(-g.hostAhead(g.mesh.Authority))}, time.Time.Compare)
 		}
 	}
+	if g.overruled() {
+		own := g.wall().Round(0).Sub(g.now().Round(0))
+		c.Fast, c.Slow = max(0, own, g.hostOffset()), max(0, -own)
+	}
 	return c
 }
 
 // followClocks is the one check of the time. It needs the gateway's lock.
 func (g *Gateway) followClocks() {
+	g.heed(nil)
 	now := g.clocks()
 	booted := now.Own.Add(-now.Up)
 	if back := g.state.Booted.Sub(booted); back > tally.ClockAllowance {

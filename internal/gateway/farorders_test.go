@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -182,6 +183,38 @@ func TestVotersTimeRevivesNoOrderThatHasExpired(t *testing.T) {
 		b.offsetClocks(time.Hour, time.Hour)
 		b.restart(validFor + 10*second)
 		b.want(10*second, "", missed)
+	})
+}
+
+func TestVotersTimeAloneClosesNothing(t *testing.T) {
+	for off, want := range map[time.Duration]string{10 * second: "shut=1", time.Hour: "", -time.Hour: ""} {
+		onBench(t, meterless, func(b *bench) {
+			b.tellsTime.Store(true)
+			b.offsetClocks(off, 0)
+			b.set("position", 1)
+			time.Sleep(3 * second)
+			b.closeByHand("feeder")
+			if time.Sleep(5 * second); strings.Join(b.sent(), " ") != want {
+				t.Errorf("with a clock %v ahead it has sent %q", off, b.sent())
+			}
+		})
+	}
+}
+
+func TestVotersTimeEndsOnceTheHostsClockIsSet(t *testing.T) {
+	onBench(t, meterless, func(b *bench) {
+		const slowBy = 90 * second
+		b.tellsTime.Store(true)
+		b.offsetClocks(slowBy, 0)
+		time.Sleep(3 * second)
+		b.tellsTime.Store(false)
+		b.offsetClocks(slowBy, slowBy)
+		shed := ahead(b.outcome("", "shed", "30"), slowBy)
+		time.Sleep(slowBy)
+		b.give(shed)
+		if time.Sleep(5 * second); len(b.sent()) > 0 {
+			t.Errorf("for an order that has expired it has sent %q", b.sent())
+		}
 	})
 }
 

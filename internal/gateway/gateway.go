@@ -96,7 +96,9 @@ type Gateway struct {
 	clock   *force.Clock
 	// booted is the date of this machine's boot by the voters' clocks, or nil unless they overrule its own or its host's.
 	booted atomic.Pointer[time.Time]
-	asking singleflight.Group
+	// heededOffset is how far its host's clock was ahead of theirs at their last answer.
+	heededOffset time.Duration
+	asking       singleflight.Group
 	// tripNews is the last wait of an urgent trip.
 	tripNews atomic.Pointer[news]
 	// unread counts the authorities whose orders have not been read since the start. Any of them may have met the need, so nothing is proposed.

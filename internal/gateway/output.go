@@ -166,6 +166,8 @@ func (g *Gateway) unclosable(o *output, began time.Time) string {
 	switch fault, health := o.fault(), g.shown.Load(); {
 	case fault != nil:
 		return fault.Error()
+	case g.overruled():
+		return "its gateway's clock, or that of its host, is wrong"
 	case g.disk.unwritable():
 		return "its gateway's disk cannot record a close"
 	case unread != nil:

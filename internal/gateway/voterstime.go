@@ -41,6 +41,14 @@ func (g *Gateway) hostsWord() (latest time.Time) {
 	return latest
 }
 
+// hostOffset is how far its host's clock is ahead of now, or 0 if that is not known.
+func (g *Gateway) hostOffset() time.Duration {
+	if host := g.hostsWord(); !host.IsZero() {
+		return host.Round(0).Sub(g.now().Round(0))
+	}
+	return 0
+}
+
 // doubtsTheTime reports whether the clocks differ, and whether an order has come since some moment that is out of force by its date.
 func (g *Gateway) doubtsTheTime(since time.Time) (differ, untimely bool) {
 	g.locked(func() {
@@ -81,13 +89,20 @@ func (g *Gateway) askTheTime(ctx context.Context) (booted []time.Time) {
 	return booted
 }
 
-// heed lets the voters overrule the clocks, unless two authorities differ. With no answer, their last stands until the clocks agree with it.
+// heed lets the voters overrule the clocks, unless two authorities differ. With no answer, their last stands until the clocks agree with it,
+// or its host's is set, since theirs may have been set too. It needs the gateway's lock.
 func (g *Gateway) heed(booted []time.Time) {
 	last := g.booted.Load()
-	if len(booted) == 0 && last != nil {
-		booted = []time.Time{*last}
-	} else if len(booted) == 0 {
+	switch {
+	case len(booted) > 0:
+		defer func() { g.heededOffset = g.hostOffset() }()
+	case last == nil:
 		return
+	case !g.hostsWord().IsZero() && (g.hostOffset()-g.heededOffset).Abs() > tally.ClockAllowance:
+		g.booted.Store(nil)
+		return
+	default:
+		booted = []time.Time{*last}
 	}
 	earliest, latest := slices.MinFunc(booted, time.Time.Compare), slices.MaxFunc(booted, time.Time.Compare)
 	said := latest.Add(g.machine.uptime())

@@ -8,7 +8,7 @@ Found by a model-run test of the gateway, on real hosts. A later one found the m
 - **Cause.** The hour after which an alarm ends was counted by its own clock. So was each order's validity.
 - **The two runs.** The gateway's clock is two hours fast, and its host gives a fresh shed. Or its clock is right, and its host gives a shed of two hours ago, and that time. Only a word that the host cannot make or repeat parts them.
 - **Fix.** `bad_clock` pages before any order, by [rule 4](../five-rules.md#4-a-wrong-clock-stops-closes). A gateway whose clocks differ, or that gets an order which is dated ahead, has the voters sign their time under its nonce.
-  If a quorum agrees within 5 s, and no other authority of the gateway says otherwise, that time stands for both this machine's and its host's. It runs on by the time since the boot, until those agree with it again. `bad_clock` goes on paging.
+  If a quorum agrees within 5 s, and no other authority of the gateway says otherwise, that time stands for both this machine's and its host's. It runs on by the time since the boot, until those agree with it again. `bad_clock` goes on paging. It closes nothing by itself: [WY1](WY1-voters-time-lets-an-expired-close-go.md).
 - **Tests.** `TestGatewayWhoseClockIsHoursFastObeysAShed`, `TestRealGatewaysWithWrongClocksShedByTheVotersTime`, `TestGatewayObeysByTheVotersTimeWhicheverClockIsWrongAndPagesForThat`.
   `TestOnlyAQuorumThatAgreesTellsTheTime`, `TestVotersTimeRevivesNoOrderThatHasExpired` and `TestOneAuthorityWithWrongClocksOverrulesNoGateway` guard it. With no answer it still pages: `TestGatewayWhoseClockIsHoursFastPagesForItAndForEachShed`.
 - **Cost.** A challenge of slot 0 alone now has another answer. Such a gateway asks at once, and then after pauses that grow from 2 to 30 s, each time for a signature of every voter. One whose clocks agree asks nothing.

@@ -1320,3 +1320,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WC3](WC3-follower-is-not-told-of-stranded-slots.md) | A follower was never told of stranded slots, which may hold tallies | fixed |
 | [WC4](WC4-lost-ids-are-free-after-pruning-and-a-move.md) | Ids of lost history were saved again after pruning and an ordinary move | fixed |
 | [WC5](WC5-cut-off-opener-misses-what-its-standby-saved.md) | An opener that was cut off acted as if it had missed no round | partly fixed |
+| [WY1](WY1-voters-time-lets-an-expired-close-go.md) | The voters' time let an expired close go | fixed |

@@ -18,6 +18,7 @@ const (
 	closedSince = "a close has been sent since this order was opened, and it may have tripped again"
 	movedSince  = "it has moved since this order was opened, so protection or a crew may have opened it. It takes a new order by hand"
 	nameless    = "its host has not told this gateway its name, so another may be the closer"
+	wrongClock  = "by this gateway's clock or its host's the order is not in force, and the voters' time alone closes nothing"
 	uncounted   = "its count of operations cannot be read"
 	duringSag   = "shed load is not put back during a sag"
 	meterUnread = "this gateway's meter cannot be read, so there may be a sag"
@@ -55,6 +56,8 @@ func (o *Output) forbids(t *Task, v View) string {
 		return o.Missing.bars(t)
 	case v.Nameless:
 		return nameless
+	case !v.borneOut(t.Order):
+		return wrongClock
 	case t.Kind == Restore && o.Counted && (o.Permit.Operations == nil || v.Position.Counted.IsZero()):
 		return uncounted
 	case o.outbid(t):

@@ -101,6 +101,17 @@ type Clocks struct {
 	Own, Latest time.Time
 	// Earliest is the earlier of the two, less what the voters find the host to be ahead. No alarm ends sooner than by that.
 	Earliest time.Time
+	// While those go by the voters' time, Fast is how far this machine's clock or its host's is ahead of it, and Slow how far this machine's is behind.
+	Fast, Slow time.Duration
+}
+
+// borneOut reports whether this machine's clock and its host's leave an order in force too. The voters' time alone may allow a trip, and never a close.
+func (c Clocks) borneOut(o *Order) bool {
+	if c.Fast == 0 && c.Slow == 0 {
+		return true
+	}
+	c.Own, c.Latest = c.Own.Add(-c.Slow), c.Latest.Add(c.Fast)
+	return c.InForce(o)
 }
 
 // Left returns how much longer an order lasts.
