@@ -695,3 +695,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `check-wide-1` and `check-wide-2` | CI has 8 cores now, and runs them only on 32, or if they are named | The same runs and checks, but no longer in every CI. They took 2,500 to 5,100 s of processor time each, within about five minutes of real time |
 | `tooltest.ExpectFailure` | Its process may take 30 minutes, for 10 | As strict: that limit only detects a hang, and the test now shares a quarter as many cores |
 | `TestMessageForAMovedReceiverWaitsOnlyForTheOldHostsAnswer` | With the old host down, the message must come within 4 s, for 7 s | Stricter. No second reader has checked this row |
+| `TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered` | In the story "a close works" the gateway reports the close as done, where it was only sent | The old demand was [WY4](bugs/WY4-close-is-called-done-too-soon.md): status 0 for a close that has not been seen to hold. `TestCloseByNameSucceedsOnlyOnceItHasHeld` demands 1 for that report. No second reader has checked this row |

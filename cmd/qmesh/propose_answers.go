@@ -262,6 +262,9 @@ func (a *answers) unmet() (lines []string) {
 	for _, name := range a.breakers(func(its effect) bool { return its.unmet != "" }) {
 		lines = append(lines, name+" "+a.effects[name].unmet)
 	}
+	for _, name := range a.breakers(func(its effect) bool { return a.closes && its.moving && its.unmet == "" }) {
+		lines = append(lines, name+" reads closed, and has not yet been seen to stay so")
+	}
 	if a.closes && len(a.breakers(func(its effect) bool { return its.taken })) == 0 {
 		lines = append(lines, `no breaker has taken this order, by the answers that came. It needs the exact AGENT/BREAKER, and "close" must win`)
 	}

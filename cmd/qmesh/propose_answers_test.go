@@ -159,8 +159,11 @@ func TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered(t *testing.T) {
 		"a newer order has come": {"restore", "b/mill is not seen closed", func(part report.Order) []report.Breaker {
 			return []report.Breaker{{Position: report.Open, Order: &report.Order{Authority: "main", Slot: part.Slot + 1}, ByHand: []report.Order{part}}}
 		}},
-		"a close fails":       {"close b/mill", "b/mill is not seen closed", standing(report.Open)},
-		"a close works":       {"close b/mill", "", standing(report.Closed)},
+		"a close fails": {"close b/mill", "b/mill is not seen closed", standing(report.Open)},
+		"a close works": {"close b/mill", "", func(part report.Order) []report.Breaker {
+			part.Stage = report.Done
+			return standing(report.Closed)(part)
+		}},
 		"a name is misspelt":  {"close b/Mill", "no breaker has taken", func(report.Order) []report.Breaker { return []report.Breaker{{}} }},
 		"an agent is unknown": {"close B/mill", "no breaker has taken", func(report.Order) []report.Breaker { return nil }},
 	} {
@@ -195,6 +198,17 @@ func TestOrderByHandSucceedsOnlyOnceItsLevelsAreSet(t *testing.T) {
 	}
 	if a.note("b", &report.Report{}, order); a.lacking() || a.unsettled() {
 		t.Errorf("the level is set, and it says %q", a.unmet())
+	}
+}
+
+func TestCloseByNameSucceedsOnlyOnceItHasHeld(t *testing.T) {
+	for stage, lacks := range map[report.Stage]bool{report.Sent: true, report.Done: false} {
+		a, part := newAnswers(true), report.Order{Authority: "main", Slot: 1, Wants: report.Closed, Stage: stage}
+		a.closes = true
+		a.note("b", &report.Report{Breakers: []report.Breaker{{Name: "mill", Position: report.Closed, Order: &part}}}, &client.Result{Authority: "main", Slot: 1})
+		if a.lacking() != lacks {
+			t.Errorf("of a close that is %s it says %q", stage, a.unmet())
+		}
 	}
 }
 

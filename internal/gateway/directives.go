@@ -44,6 +44,8 @@ type directives struct {
 	changed time.Time
 	// former holds the stored boards of the authorities that the file no longer names.
 	former []*step.Board
+	// inherited holds the slot of each feeder's last directive that holds it with no trip.
+	inherited step.Marked
 }
 
 // resumeBoards takes up the stored directives. What may be out of date still holds back, and the history is read for the rest.
@@ -126,6 +128,12 @@ func (g *Gateway) enterDirective(o *verify.Outcome) bool {
 	f.Add(d, now.Latest)
 	if f.ledger.AddDirective(d); d.Switches() && !g.mesh.onlyVotesIn(o.Authority) {
 		g.newNamed = append(g.newNamed, savedDirective{d, o})
+	}
+	if d.Do == step.Inherited {
+		if f.inherited == nil {
+			f.inherited = step.Marked{}
+		}
+		f.inherited[d.Feeders[0]] = max(f.inherited[d.Feeders[0]], d.Slot)
 	}
 	if d.Do == step.Recap && d.Opened.After(now.Date(g.started)) && !d.Opened.After(f.Recapped) && !g.mesh.onlyVotesIn(o.Authority) {
 		f.read, f.Unvouched = true, false

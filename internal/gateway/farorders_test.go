@@ -218,6 +218,35 @@ func TestVotersTimeEndsOnceTheHostsClockIsSet(t *testing.T) {
 	})
 }
 
+// restoreWithAFastClock sheds at a gateway whose clock is a little fast, and never steps.
+func restoreWithAFastClock(t *testing.T, restarts bool) {
+	onBench(t, declared, func(b *bench) {
+		b.tellsTime.Store(true)
+		b.offsetClocks(10*second, 0)
+		time.Sleep(3 * second)
+		if b.shed("trip=1"); restarts {
+			b.stop()
+			b.restart(second)
+		}
+		time.Sleep(validFor)
+		b.automatic("restore", "restore")
+		if time.Sleep(10 * second); strings.Join(b.sent(), " ") != "shut=1" {
+			t.Errorf("for the restore it has sent %q", b.sent())
+		}
+	})
+}
+
+func TestGatewayWhoseClockIsALittleFastRestores(t *testing.T) {
+	tooltest.Slow(t)
+	restoreWithAFastClock(t, false)
+}
+
+func TestGatewayWhoseClockIsALittleFastRestoresAfterARestart(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "WY2", "for the restore it has sent")
+	restoreWithAFastClock(t, true)
+}
+
 // toldTime is an authority whose voters' clocks are off.
 type toldTime struct {
 	source

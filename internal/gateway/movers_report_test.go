@@ -137,6 +137,20 @@ func TestInheritedHoldTripsNothingAndOutlastsALostState(t *testing.T) {
 	})
 }
 
+func TestInheritedHoldEndsOnceACrewHasClosedTheBreaker(t *testing.T) {
+	tooltest.Slow(t)
+	onMovedReserve(t, func(b *bench) {
+		b.byName(step.Inherited)
+		if time.Sleep(5 * second); len(b.closedWords()) > 0 {
+			t.Fatalf("of an open breaker it gives the words %v", b.closedWords())
+		}
+		b.set("position", 0)
+		if time.Sleep(5 * second); len(b.sent()) > 0 || len(b.closedWords()) != 1 {
+			t.Errorf("it has sent %q, and gives the words %v", b.sent(), b.closedWords())
+		}
+	})
+}
+
 func TestCloseByNameIsNotDoneAfterARestartWhileAnExpiredTripHasNeverShown(t *testing.T) {
 	tooltest.Slow(t)
 	onTable(t, tabled, func(b *bench) {
@@ -186,6 +200,22 @@ func TestShedFeederIsCalledUnclosableWhileItsGatewaysDiskOrMeterFails(t *testing
 			}
 		})
 	}
+}
+
+func TestCloseByNameIsNotReportedDoneOnAReadingFromBeforeProtectionCouldAct(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.set("position", 1)
+		b.byName(step.Close)
+		for tries := 0; b.reported().Position != report.Closed && tries < 100; tries++ {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(450 * time.Millisecond)
+		b.with(func() { b.mute = "position" })
+		time.Sleep(500 * time.Millisecond)
+		if r := b.reported(); r.Position != report.Closed || r.Order.Stage != report.Sent {
+			t.Errorf("it reads %s, and its close is %s", r.Position, r.Order.Stage)
+		}
+	})
 }
 
 func TestCloseByNameIsReportedDoneOnlyOnceItHasHeld(t *testing.T) {

@@ -81,7 +81,8 @@ func (g *Gateway) closedWords(f *feeders) (words []*step.Word) {
 		}
 		opened, v := f.OpenedBy(o.feeder.at), g.view(o)
 		// A recap may have told of a directive whose own tally is yet to come.
-		known := slices.ContainsFunc(o.Tasks, func(t *switchgear.Task) bool { return t.Directive && t.Slot >= opened.Slot })
+		known := f.inherited[o.feeder.at] == opened.Slot ||
+			slices.ContainsFunc(o.Tasks, func(t *switchgear.Task) bool { return t.Directive && t.Slot >= opened.Slot })
 		if (known || v.Own.Sub(opened.At) > step.Lapse) && o.ClosedForGood(v) && o.trulyClosed() {
 			words = append(words, step.ClosedWord(o.feeder.at, opened.Slot))
 		}

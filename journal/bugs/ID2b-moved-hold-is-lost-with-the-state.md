@@ -8,9 +8,9 @@ It is the rest of [ID2](ID2-hold-is-lost-with-a-change-of-authority.md), found b
 
 **Fix.** The new authority's desk gives a directive `inherited`, which is `open` without the trip. It does so on the closer's word, for a breaker that reads open and whose row the manifests show to have moved.
 Voters ask for the rights and the room of an `open`, so a stolen dispatcher gains nothing, and a lying gateway can mark only its own moved feeders.
-Tests: `TestHoldThatHasMovedWithItsFeederIsSavedInTheNewAuthority` and `TestInheritedHoldTripsNothingAndOutlastsALostState`. It has not been run on real hosts.
+Tests: `TestHoldThatHasMovedWithItsFeederIsSavedInTheNewAuthority` and `TestInheritedHoldTripsNothingAndOutlastsALostState`. On real hosts it showed [WY3](WY3-inherited-hold-outlasts-a-close.md).
 
-**Cost.** One round for each such feeder. Version 7 does not know the directive, so none is given while such a gateway reports. If SCADA closes the breaker within five minutes of it, the mark lasts for those.
+**Cost.** One round for each such feeder. Version 7 does not know the directive, so none is given while such a gateway reports. After a way back, its gateways and desks pass over one that is saved, so such a feeder is closed or opened by name again first.
 
 **What is left.** The state is lost before that round: within seconds of the move, or while no dispatcher's host with the rights and the room is up, or in an upgrade. A moved sparing is not saved so.
 `TestBreakerThatIsOpenByNameStaysSoAtAGatewayThatLosesItsStateAndItsOldAuthority` has no desk, and is expected to fail.

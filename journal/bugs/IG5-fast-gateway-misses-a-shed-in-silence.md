@@ -13,6 +13,8 @@ Found by a model-run test of the gateway, on real hosts. A later one found the m
   `TestOnlyAQuorumThatAgreesTellsTheTime`, `TestVotersTimeRevivesNoOrderThatHasExpired` and `TestOneAuthorityWithWrongClocksOverrulesNoGateway` guard it. With no answer it still pages: `TestGatewayWhoseClockIsHoursFastPagesForItAndForEachShed`.
 - **Cost.** A challenge of slot 0 alone now has another answer. Such a gateway asks at once, and then after pauses that grow from 2 to 30 s, each time for a signature of every voter. One whose clocks agree asks nothing.
   To go back from a fast clock is a step back like any other, so what was off by then takes a person.
-- **Limits.** It needs a quorum of version 8 in reach, and an answer within 5 s. A gateway that was down while its voters' clocks were all set back can trip for an order that it missed, if that is in force by their new time.
+- **Limits.** It needs a quorum of version 8 in reach, and an answer within 5 s. A gateway whose clock is out by more than an order's validity trips, and does not close. A restart strands what is shed: [WY2](WY2-restart-with-a-wrong-clock-strands-a-feeder.md).
+  It can trip, and never close, for an order that it missed and that has expired by its own clock, in two ways. Its voters' clocks were all set back meanwhile, and the order is in force by their new time.
+  Or they were all slow, and have been put right since their last answer. That answer stands until the next, which is asked for within 30 s, or until its host gives a time that shows a step.
 - **What failed.** To go by the host's clock alone. `TestOrderComesOnceOneClockThatBeganAheadIsRight` then fails: an order is handed over on the host's word.
 - **Not chosen.** The median of whoever answers, which the liars and one honest wrong clock could set. A date in every testimony, which gateways of version 7 could not read.

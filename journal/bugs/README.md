@@ -1321,3 +1321,6 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WC4](WC4-lost-ids-are-free-after-pruning-and-a-move.md) | Ids of lost history were saved again after pruning and an ordinary move | fixed |
 | [WC5](WC5-cut-off-opener-misses-what-its-standby-saved.md) | An opener that was cut off acted as if it had missed no round | partly fixed |
 | [WY1](WY1-voters-time-lets-an-expired-close-go.md) | The voters' time let an expired close go | fixed |
+| [WY2](WY2-restart-with-a-wrong-clock-strands-a-feeder.md) | A restart of a gateway whose clock is fast strands what is shed | open |
+| [WY3](WY3-inherited-hold-outlasts-a-close.md) | An inherited hold outlasted a close from SCADA | fixed |
+| [WY4](WY4-close-is-called-done-too-soon.md) | A close by name was called done before it had been seen to hold | fixed |

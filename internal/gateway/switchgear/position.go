@@ -56,7 +56,7 @@ func (o *Output) Steady(r Reading, now time.Time) Reading {
 // Settling reports whether a close by name has shown too lately to be called done. Protection may yet open the breaker, and Steady may hide that it has.
 func (o *Output) Settling(t *Task, r Reading, now time.Time) bool {
 	closed := o.Sense == Contact && r.Known && o.Steady(r, now).Level == Closed
-	held := r.Level == Closed && now.Sub(r.Turned) >= protectionTakes && r.Taken.Sub(r.Turned) >= bounceFor
+	held := r.Level == Closed && r.Taken.Sub(r.Turned) >= protectionTakes
 	return t.closesByHand() && t.Stage == Done && o.last.task == t && now.Sub(o.last.ended) < BlindFor && closed && !held
 }
 
