@@ -2,13 +2,16 @@
 
 State: partly fixed
 
-Known issue (Sending messages): After a reboot among wrong clocks, a message comes late marked `may_be_late`, or ends early if no other host can date it. Put a time in each command.
+Known issue (Sending messages): After a reboot among wrong clocks, a message comes late marked `may_be_late`, or ends early if no other host that is in reach can date it. Put a time in each command.
 
-**The fix of early ends at the receiver's host.** It asked the sender's host only if the clocks were evenly split. So one clock that was under a minute fast, or fast with no neighbour heard, made a gap of an `acknowledged` message whose sender's host knew better.
-It now asks whenever its own clock or half of all would let the message live, or no neighbour has been heard. A sender's host that has not rebooted gives the deadline outright, where it could only shorten it.
-`TestNoDisputedClockAtTheReceiversRebootEndsAMessageEarly` failed in four forms before. Such a message travels twice, and its gap waits for its sender's host. If that has lost it, its agent gets a second to repeat it, or 10 s at an even split.
+**The fix of early ends at the receiver's host.** It asked the sender's host only if the clocks were evenly split. So one clock that was under a minute fast made a gap of an `acknowledged` message whose sender's host knew better.
+It now asks whenever its own clock or half of all would let the message live. A sender's host that has not rebooted gives the deadline outright, where it could only shorten it.
+`TestNoDisputedClockAtTheReceiversRebootEndsAMessageEarly` failed in its three forms before. Such a message travels twice, and its gap waits for its sender's host. If that has lost it, its agent gets a second to repeat it, or 10 s at an even split.
 
-**What is left.** A message ends early if it is only `queued` and its own host reboots, if both hosts reboot or the sender's loses its disk, or if the receiver's and most of its neighbours' clocks are all fast alike. Its sender is told.
+**Taken back.** It also asked if no neighbour had been heard. With every clock right, an expired message then held up live ones for as long as its sender's host was down: seeds 27 and 75 of `TestAcknowledgedMessagesOutlastDrawnRestartsAndPauses`. That takes only ordinary faults, so it was the worse bug.
+`TestFastClockOfAReceiverThatHearsNoOtherEndsNoMessageEarly` is the expected failure. Untried: to give such a message up as soon as neighbours bear the clock out.
+
+**What is left.** A message ends early if its receiver's host has a fast clock and hears no neighbour, if it is only `queued` and its own host reboots, if both hosts reboot or the sender's loses its disk, or if the receiver's and most of its neighbours' clocks are all fast alike. Its sender is told.
 In the last case a fix is left to try, as a second reader found: to ask the sender's host before any restored message ends, also where the clocks agree. In the others no running clock has measured the outage, and the two runs below hold.
 They hold for a small error too: its own clock 30 s ahead reads like its neighbours' 30 s behind after an outage that was 30 s longer. There the host ends the message and says so, since a late command is the greater harm.
 

@@ -1311,6 +1311,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [IL2](IL2-close-votes-are-just-late.md) | Close votes were late by a few hundredths of a second | partly fixed |
 | [SN1](SN1-relay-passes-only-soundings.md) | A relay that passes only soundings costs a swamped opener rounds | open |
 | [SN2](SN2-standby-keeps-a-refused-proposers-claim.md) | A standby kept a refused proposer's claim, and the slot stayed empty | fixed |
+| [SN3](SN3-authority-starves-in-a-lasting-overload.md) | An authority can starve in a lasting overload | open |
 | [WC2](WC2-passed-proposal-is-saved-after-its-keepers-change.md) | A passed proposal was saved after its keepers had changed | fixed |
 | [WO1](WO1-switch-from-version-7-reorders-proposals.md) | The switch from version 7 saved waiting proposals out of order | partly fixed |
 | [WR1](WR1-decide-calls-a-saved-id-overtaken.md) | `Decide` called a saved id overtaken | fixed |

@@ -143,7 +143,6 @@ func (c *Calendar) Redate(e *Expiry, now time.Duration) {
 }
 
 // DisputedUntil returns how long a restored run lives by this host's clock or by half of all, whichever leaves it more. It is 0 if they agree, and did at its writing.
-// A clock that no neighbour has borne out ends nothing.
 func (c *Calendar) DisputedUntil(e *Expiry) time.Duration {
 	if e.Sure() {
 		return 0
@@ -152,9 +151,7 @@ func (c *Calendar) DisputedUntil(e *Expiry) time.Duration {
 	switch {
 	case !c.KnowsTime() || c.env.Wall().Before(c.env.Manifest().Issued):
 		return 0
-	case !now.Heard:
-		return e.date.limit
-	case now.Near|now.Far|e.date.Near|e.date.Far == 0:
+	case !now.Heard, now.Near|now.Far|e.date.Near|e.date.Far == 0:
 		return 0
 	}
 	moved := min(now.Near-e.date.Near, now.Far-e.date.Far, 0)

@@ -60,8 +60,9 @@ type Mailbox struct {
 	// formers does the same for the hosts that they have left.
 	formers   map[AgentID][]core.HostID
 	inquiries map[uint64]*inquiry
-	// caughtUpAt is the manifest that was the latest once a neighbour had had time to bring those that this start lacked, or 0.
+	// caughtUpAt is the latest manifest up to caughtUpBy, when a neighbour has had time to bring those that this start lacked. That is 0 until one has linked.
 	caughtUpAt uint64
+	caughtUpBy time.Duration
 
 	out      outbox
 	in       inbox
@@ -99,6 +100,7 @@ func New(env *core.Env) *Mailbox {
 	m.lives.Moored.Watch(m.tellQueued)
 	env.Started.Watch(m.restore)
 	env.RowsLost.Watch(m.rowsLost)
+	env.ManifestChanged.Watch(m.noteManifest)
 	env.ManifestChanged.Watch(m.followManifest)
 	env.StandingChanged.Watch(func() { m.withdraw(m.in.list) })
 	env.CatchUp.Done.Watch(m.offerRestored)

@@ -18,15 +18,20 @@ const maxQueuedDeposits = 1 << 12
 const manifestsWithin = 500 * time.Millisecond
 
 func (m *Mailbox) noteLink(core.HostID) {
-	if m.caughtUpAt == 0 {
-		m.env.After(manifestsWithin, func() { m.caughtUpAt = cmp.Or(m.caughtUpAt, m.env.Manifest().Number) })
+	m.noteManifest()
+	m.caughtUpBy = cmp.Or(m.caughtUpBy, m.env.Now()+manifestsWithin)
+}
+
+func (m *Mailbox) noteManifest() {
+	if m.caughtUpBy == 0 || m.env.Now() < m.caughtUpBy {
+		m.caughtUpAt = m.env.Manifest().Number
 	}
 }
 
 // reclaim is for a lane that is new, or whose first channel begins. Only a move before this start can have left a deposit that it lacks.
 func (m *Mailbox) reclaim(lane *outLane) {
 	since := m.env.Chain.AgentSince(lane.To)
-	if sawTheMove := m.caughtUpAt > 0 && since > m.caughtUpAt; since == 0 || sawTheMove || m.env.FirstStart || m.env.Continues != 0 || lane.left {
+	if sawTheMove := m.caughtUpBy > 0 && since > m.caughtUpAt; since == 0 || sawTheMove || m.env.FirstStart || m.env.Continues != 0 || lane.left {
 		return
 	}
 	before, err := m.env.Chain.At(since - 1)

@@ -1,6 +1,7 @@
 package play
 
 import (
+	"fmt"
 	"io"
 	"testing"
 
@@ -34,6 +35,16 @@ func TestMeshThatIsTooSlowForAllItsRoundsSavesSome(t *testing.T) {
 		f := figuresOf(t, "duration = '60s'\noverload = 'lasting'\nhosts.cpu_slowdown = "+slowdown)
 		if saved := f["rounds.saved_per_period"]; saved < want || f["rounds.starved"] > 0 {
 			t.Errorf("%s times slower, it saved %.1f rounds a period, and %v authorities starved", slowdown, saved, f["rounds.starved"])
+		}
+	}
+}
+
+func TestNoAuthorityStarvesInAMeshThatIsTooSlowWhateverTheSeed(t *testing.T) {
+	tooltest.Heavy(t)
+	tooltest.ExpectFailure(t, "SN3", "authorities starved")
+	for seed := 6; seed < 26; seed++ {
+		if f := figuresOf(t, fmt.Sprintf("seed = %d\nduration = '60s'\noverload = 'lasting'\nhosts.cpu_slowdown = 40", seed)); f["rounds.starved"] > 0 {
+			t.Fatalf("with seed %d, %v authorities starved", seed, f["rounds.starved"])
 		}
 	}
 }
