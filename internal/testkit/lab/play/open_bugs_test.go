@@ -10,6 +10,7 @@ import (
 )
 
 // wantEveryPromise plays one of the unsolved scenarios with each seed. Which of them breaks a promise changes with the build.
+// With messages it ends only at one that misses some, since those runs also have late rounds.
 func wantEveryPromise(t *testing.T, name string, withMessages bool, seeds ...int) {
 	t.Helper()
 	for _, seed := range seeds {
@@ -19,7 +20,10 @@ func wantEveryPromise(t *testing.T, name string, withMessages bool, seeds ...int
 		}
 		_, result, err := Run(t.Context(), s, io.Discard, nil)
 		if err != nil || len(result.Violations) > 0 {
-			t.Fatalf("seed %d: %v, %+v", seed, err, result.Violations)
+			t.Errorf("seed %d: %v, %+v", seed, err, result.Violations)
+		}
+		if t.Failed() && (err != nil || !withMessages || result.Figures["messages.owed_missed"] > 0) {
+			t.FailNow()
 		}
 	}
 }

@@ -1,0 +1,11 @@
+# CI on eight cores
+
+**The problem.** The checks were written for 32 cores, where they took 23 minutes and about 33,000 s of processor time. CI now has 8 cores and 90 minutes.
+
+| Option | Verdict |
+| --- | --- |
+| Everything, as it was | At best 70 minutes. Each wide run needs more than 8 cores in real time, and starved hosts break its promises |
+| Fewer schedules, nights or planted bugs | That would loosen the checks |
+| **The wide runs only on 32 cores, and the two heaviest steps in turn** | Every other check is unchanged |
+
+**The question for a machine of 32 cores.** Do both wide runs pass on this round's fixes, and do fresh schedules, nights and played meshes, in numbers that 8 cores cannot give, find anything?
