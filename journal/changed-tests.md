@@ -696,4 +696,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `tooltest.ExpectFailure` | Its process may take 30 minutes, for 10 | As strict: that limit only detects a hang, and the test now shares a quarter as many cores |
 | `TestMessageForAMovedReceiverWaitsOnlyForTheOldHostsAnswer` | With the old host down, the message must come within 4 s, for 7 s | Stricter. No second reader has checked this row |
 | `TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered` | In the story "a close works" the gateway reports the close as done, where it was only sent | The old demand was [WY4](bugs/WY4-close-is-called-done-too-soon.md): status 0 for a close that has not been seen to hold. `TestCloseByNameSucceedsOnlyOnceItHasHeld` demands 1 for that report. No second reader has checked this row |
-| KL2's expected failure, again | A seed with only a late round still fails it, but no longer ends it. After the fixes of messages, seed 4 missed nothing, and seed 2 had a round of 2,087 ms before any seed had missed a message | The same seeds and demands. Such late rounds are [KL1](bugs/KL1-slow-steps.md), and both earlier builds had them in these scenarios. No second reader has checked this row |
+| KL2's expected failure, again | A seed with only a late round still fails it, but no longer ends it. After the fixes of messages, seed 4 missed nothing, and seed 2 had a round of 2,087 ms before any seed had missed a message | None of its seven seeds missed a message, so it has four more, and keeps those. On seeds 101 to 116, 11 miss messages and 11 have a late round, and with 53d15773 10 and 9. Such rounds are [KL1](bugs/KL1-slow-steps.md). No second reader has checked this row |

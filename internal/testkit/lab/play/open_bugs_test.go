@@ -39,6 +39,6 @@ func TestMessagesWithRoomArriveBehindAFlooderOnThinChains(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()
 	tooltest.ExpectFailure(t, "KL2", `messages\.owed_missed`)
-	wantEveryPromise(t, "messages-expire-in-play", true, 4, 2, 2038)
+	wantEveryPromise(t, "messages-expire-in-play", true, 106, 111, 107, 113, 4, 2, 2038)
 	wantEveryPromise(t, "round-late-behind-messages", true, 11, 5029, 1, 2)
 }
