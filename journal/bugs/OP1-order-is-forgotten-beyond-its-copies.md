@@ -6,7 +6,7 @@ Known issue (wrong): A retry can be saved after its agent's later proposal if it
 
 It is what the fix of [IM10](IM10-moved-agents-passed-proposal-is-saved.md) leaves, and was seen only in the simulator.
 
-- **No copy.** The disk is lost, or the agent moved from a dead host, before a copy has arrived. That takes up to 100 ms for each link, over a second for older copies if a busy relay sheds their first offers, and as long as the host is cut off. Or all keepers are silent when the next host asks, or they changed over four manifests before it started. In the first case no host knows of the proposal, so its retry looks like a new one.
+- **No copy.** The disk is lost, or the agent moved from a dead host, before a copy has arrived. That takes up to 100 ms for each link, over a second for older copies if a busy relay sheds their first offers, and as long as the host is cut off. Or all keepers are silent when the next host asks, or they have changed twice since the copies were made, with that host away. In the first case no host knows of the proposal, so its retry looks like a new one.
 - **A convicted host.** Its copies are ignored, since an intruder may have signed them.
 - **A keeper's full table.** A keeper holds an agent's last 256 unsaved ids, so earlier ones go with the disk.
 

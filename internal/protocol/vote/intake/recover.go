@@ -16,9 +16,6 @@ import (
 // pageCopies is how many places a keeper sends in one answer.
 const pageCopies = 6
 
-// lookBack is in how many earlier manifests a host looks for keepers. Each takes milliseconds to rebuild.
-const lookBack = 4
-
 // clockSlack is how far ahead of this host's clock a revoked host's may have been.
 const clockSlack = time.Minute
 
@@ -55,7 +52,7 @@ func (in *Intake) followManifest() {
 			isHere := func(m *manifest.Manifest) bool { return m.Agents[agent].Host == env.Self }
 			switch {
 			case a.Retired || !isHere(m):
-			case last == nil && !founder, last != nil && int(agent) < len(last.Agents) && (!isHere(last) || in.wasAway(agent, last.Number)):
+			case last == nil && !founder, last != nil && int(agent) < len(last.Agents) && (!isHere(last) || env.Chain.AgentSince(agent) > last.Number):
 				in.queueOf(id).recover(agent)
 			default:
 				in.noteWhole(id, agent)
@@ -65,16 +62,6 @@ func (in *Intake) followManifest() {
 			q.resendSoon()
 		}
 	}
-}
-
-// wasAway reports whether an agent may have been at another host under a manifest after a given one, which came together with the newest.
-func (in *Intake) wasAway(agent manifest.AgentID, since uint64) bool {
-	for number := since + 1; number < in.env.Manifest().Number; number++ {
-		if m, err := in.env.Chain.At(number); err != nil || number > since+lookBack || m.Agents[agent].Host != in.env.Self {
-			return true
-		}
-	}
-	return false
 }
 
 func (q *queue) recover(agent manifest.AgentID) {
@@ -127,16 +114,19 @@ func (q *queue) recover(agent manifest.AgentID) {
 	}
 }
 
-// formerKeepers returns an agent's last other host, and all that have been keepers since it was there. This host may have been away when they changed.
+// formerKeepers returns an agent's last other host, and the keepers from before that move and before the newest term. This host may have been away then.
 func (q *queue) formerKeepers(agent manifest.AgentID) (hosts []core.HostID) {
-	newest := q.env.Manifest().Number
-	for number := newest - 1; number > 0 && newest-number <= lookBack; number-- {
-		m, err := q.env.Chain.At(number)
-		if err != nil || int(agent) >= len(m.Agents) {
-			break
+	chain := q.env.Chain
+	changes := []uint64{chain.AgentSince(agent)}
+	if terms := chain.Terms(q.authority); len(terms) > 1 {
+		changes = append(changes, terms[len(terms)-1])
+	}
+	for _, number := range changes {
+		if number < 2 {
+			continue
 		}
-		if hosts = append(hosts, keepersIn(m, q.authority)...); m.Agents[agent].Host != q.env.Self {
-			return append(hosts, m.Agents[agent].Host)
+		if m, err := chain.At(number - 1); err == nil && int(agent) < len(m.Agents) {
+			hosts = append(append(hosts, m.Agents[agent].Host), keepersIn(m, q.authority)...)
 		}
 	}
 	return hosts
