@@ -326,3 +326,24 @@ It ran for 10 s, with the attack from 2 s. A first run of the old build was thro
 - **At a slowdown of 5, rounds do not come back while the attack lasts.** The new build saved 20, 19, 13, 8 and 12, and left one slot with no outcome when the run ended. The old saved 19, 14, 3, 9 and 11.
 - Both builds proved all 30 cheats of `thirty-central`, and all 25 of `fifty-colluders`.
 - Of 20,010 fresh schedules from seed 7700001, none convicted an honest host. Two broke the order of proposals, as they do in 8671e1ed: see [OP1](bugs/OP1-order-is-forgotten-beyond-its-copies.md).
+
+## Did the fixes from 53d15773 to 4508bf0e slow the main job?
+
+The two builds ran `field-hardware` in turn on the steady machine, with [the usual command](timing-the-fixes.md): 800 hosts, a slowdown of 3.5, `--dilate 10`. "Old" is 53d15773, and "new" is 4508bf0e.
+"Waited" is the core-seconds that the machine lost to others. **All six counted runs are over 50, so none is to be trusted.** The first pair was the warm-up, and does not count.
+
+| Seed | Build | Waited | Winnable rounds missed | Clear: p50, p99 ms | Slowest close vote | Messages that arrived | Given up, of 10 million; with room | Broken |
+| --- | --- | --: | --- | --- | --- | --: | --- | --- |
+| 99100, thrown away | old | 11 | 0 of 156 | 1,200, 1,733 | 1,921 | 98.6% | 180,747; 112,152 | M2 |
+| | new | 22 | 0 of 151 | 926, 1,659 | 1,825 | 99.1% | 111,954; 74,503 | M2 |
+| 99101 | old | **1,202** | 15 of 154 | 1,180, missed | missed | 98.1% | 236,902; 154,468 | M2, L1, T3 |
+| | new | **187** | 0 of 152 | 949, 1,526 | 1,814 | 99.0% | 131,076; 82,798 | M2 |
+| 99102 | old | **555** | 1 of 155 | 1,049, 1,707 | missed | 98.0% | 246,719; 146,845 | M2, L1 |
+| | new | **321** | 0 of 154 | 1,079, 1,649 | 1,786 | 97.8% | 283,814; 168,118 | M2 |
+| 99103 | old | **280** | 0 of 156 | 1,125, 1,618 | 1,891 | 96.8% | 381,848; 245,228 | M2, T3 |
+| | new | **129** | 0 of 156 | 1,052, 1,514 | 1,823 | 97.4% | 324,271; 207,479 | M2 |
+
+**No cost shows, but a small one could hide here.** The old build had the worse machine in each counted pair, so no gain shows either. There was no time to repeat them.
+Even disturbed, the new build missed none of 462 rounds, and its medians lie within [version 8's earlier 910 to 1,067 ms](#version-8), or 1% over. Its p99 of 1,514 to 1,649 ms is above the 1,430 to 1,457 of those runs, and so is the old build's.
+
+No run lost, altered, duplicated or reordered a message. M2 is for messages that had room and expired. Each T3 is one slot that had no outcome when the run ended, which we did not trace. Commits after 4508bf0e were not timed.
