@@ -8,4 +8,8 @@
 | Fewer schedules, nights or planted bugs | That would loosen the checks |
 | **The wide runs only on 32 cores, and the two heaviest steps in turn** | Every other check is unchanged |
 
+Processor time on these 8 cores, in seconds: `check-long` 3,922, `check-actuator` 1,909, the linters 858, `tests` 488, `check-model` 464 and `check-month` 299.
+
+**What failed.** The console's tests run real hosts on the real clock. Beside the rest of `check-race` they were starved, and their rounds failed. They now come first for a processor, and run half as many at once as there are cores.
+
 **The question for a machine of 32 cores.** Do both wide runs pass on this round's fixes, and do fresh schedules, nights and played meshes, in numbers that 8 cores cannot give, find anything?
