@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue (Voting): In a mesh that is too slow for all its rounds, one authority can go without a saved round for several of its turns while others save theirs. Mark vital proposals `urgent`.
+Known issue (Voting): In a lasting overload, one authority can go without a saved round for several of its turns. Mark vital proposals `urgent`.
 
 Found by a played test, when one more timer at each host's start redrew its run.
 
