@@ -286,7 +286,8 @@ func (h hearing) speakFor(term holding, test func(standing, holding) bool) bool 
 		return false
 	}
 	// Voters that have left are no lost disks, so the one old disk that must be borne may be among the rest.
-	return !h.lossless || !h.depleted(term.Agreement) || h.outlastOldDisk(term, good)
+	forced := tally.Overridden(h.env.Chain, tally.Slot{Authority: h.id, Term: term.Slot.Term, Number: endOfTime})
+	return !h.lossless || !forced || !h.depleted(term.Agreement) || h.outlastOldDisk(term, good)
 }
 
 // outlastOldDisk reports whether some members meet every quorum, even if any one of the doubted among them has an old disk.
