@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue: A gateway whose clock is over 5 s fast leaves what is shed off after a restart, and pages. Correct the clock, and restore by hand.
+Known issue (breaker): A gateway whose clock is over 5 s fast leaves what is shed off after a restart, and pages. Correct the clock, and restore by hand.
 
 Found by a model-run test of the fix of [IG5](IG5-fast-gateway-misses-a-shed-in-silence.md), on real hosts. Version 7 left that feeder off too, for other reasons.
 
