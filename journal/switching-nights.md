@@ -29,6 +29,7 @@ It has 14 events, of orders, sags or both, and of two to four of these kinds. Mo
 | F | At dawn all that is off is held or pages, and a new order is met and rotates | |
 
 A feeder that an order has shed may count either way once a person holds it too, if it is a reserve back at rest, or if both its gateway and a desk have lost their records.
+So may one that the order has released to a sag's shed, and an earlier order's that has left the table and cannot be read. The manual states both.
 
 ## What it finds in version 7
 
@@ -47,6 +48,7 @@ About 60 stories were read. The bugs are named by their symptoms, and no fix was
 On the fixed code it then found the bugs whose ids begin with LN. Failures there fell from 23 of 300 to 16 of 500, and then to 5 of 600, which were LN10 and LN11.
 Another 40, drawn without `all-clocks`, showed LN12. So fresh nights still find about one bug in some hundreds, and the 10,000 that this work aimed at have not been played.
 Seeds 910001 to 910400 later failed 4 times. One was LN16, two were LN17, and one was LN18. Another 184 had one failure, which was LN20.
+Of 2,000 from seed 3300001 on, 13 failed. Six were ZN1 to ZN6, and one was LW3. In five the judge differed from the manual, as [the changed tests](changed-tests.md) tell. Seed 3301258 did not fail again.
 CI plays the first 40 of those 600, which meet no open bug. It leaves out the kind `old-reports`, whose screens are often in doubt of a reserve, as LN19 tells.
 
 ## Each rule is needed

@@ -65,6 +65,8 @@ type breakerRecord struct {
 	spared                 bool
 	// reserving is set while a sag has it as a reserve, whatever orders do to it meanwhile. rested is set if that has ended since it opened.
 	reserving, rested bool
+	// claimed is set if a sag's shed has found it off by an order. tripped is set if it has read open ever since an order's trip.
+	claimed, tripped bool
 	// closedByPerson is when one last did. lockedWhileOff is when a lockout was last in sight since it opened.
 	closedByPerson, lockedWhileOff time.Time
 	// lastClose is the tally of its last close, and reserved when that was a reserve's.
@@ -146,6 +148,9 @@ func (n *night) recordQuestion(o *verify.Outcome) {
 	switch by := handOf(o); {
 	case by == handSag && (sheds || o.Winner == "connect"):
 		n.shed = time.Now()
+		for _, b := range n.breakersThat((*nightBreaker).staged) {
+			b.claimed = b.claimed || sheds && b.open && b.by == handOrder
+		}
 	case by == handRestore && string(o.Body) == "release" && o.Winner == "restore":
 		tie := n.breakers[nightTie]
 		tie.rested = tie.open
@@ -195,9 +200,13 @@ func (n *night) recordMove(b *nightBreaker, open bool, by nightHand) {
 		b.reserving, b.closedByPerson = !open && by == handSag, time.Time{} // A person's move stands until a person or a sag changes it.
 	}
 	if open {
+		b.tripped = by == handOrder || b.tripped && time.Since(b.moved) == 0
 		return
 	}
-	b.heldByName, b.heldByHand, b.rested = time.Time{}, time.Time{}, false
+	b.heldByName, b.rested, b.claimed = time.Time{}, false, false
+	if by != handCrew { // A hold outlasts a crew's close.
+		b.heldByHand = time.Time{}
+	}
 	if by == handCrew || by == handName {
 		b.closedByPerson = time.Now()
 	}
@@ -212,9 +221,19 @@ func (n *night) openedByOrder() []*nightBreaker {
 
 // shedByOrder reports whether a step has it off. One that a person has since taken hold of, or a reserve that is back at rest, may count either way.
 // So may one of which both its gateway and a desk have lost their records, since a crew may have closed and opened it for all that they can tell.
+// So may one that the order has released to a sag's shed, and an earlier order's that has left the table and cannot be read.
 func (b *nightBreaker) shedByOrder() bool {
-	forgotten := b.yard.lostState.After(b.moved) && b.yard.night.lostDesk.After(b.moved)
-	return b.open && b.by == handOrder && b.heldByName.IsZero() && b.heldByHand.IsZero() && !b.rested && !forgotten
+	n := b.yard.night
+	forgotten := b.yard.lostState.After(b.moved) && n.lostDesk.After(b.moved)
+	handedOver := b.claimed && !slices.Contains(n.order.named, b)
+	abandoned := b.moved.Before(n.order.began) && n.newest().Feeders[b.row].Authority != 0 && b.miswired()
+	return b.open && b.by == handOrder && b.heldByName.IsZero() && b.heldByHand.IsZero() && !b.rested && !forgotten && !handedOver && !abandoned
+}
+
+// miswired reports whether its gateway's file has other points for it than the newest table.
+func (b *nightBreaker) miswired() bool {
+	filed, newest := b.yard.filed.Feeders, &b.yard.night.newest().Feeders[b.row]
+	return b.row < len(filed) && (filed[b.row].Point("position") != newest.Point("position") || filed[b.row].Point("lockout") != newest.Point("lockout"))
 }
 
 func (n *night) offByOrder() float64 {

@@ -202,7 +202,7 @@ func (n *night) orderAtDawn() {
 	time.Sleep(3 * second)
 	n.happens(func() {
 		for _, b := range n.breakers {
-			if b != tie || b.shedByOrder() {
+			if b != tie || b.shedByOrder() || b.open && b.tripped && !b.rested {
 				n.move(b, false, handCrew)
 			}
 			if b.spared {

@@ -318,7 +318,7 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 		part.Before, part.MWBefore, part.Took, part.Undone = c.Before, c.MW, c.Took, c.Undone
 		part.Waits = t.Kind == switchgear.Shed && !o.standby && o.InLine(t, g.clocks())
 		part.PutsBack, part.CameBack = t.EndsEvent && t.Kind == switchgear.Shed, o.CameBack(t, o.Steady(o.reading(), time.Now()))
-		b.Order = &part
+		part.Reserve, b.Order = t.Reserve, &part
 	}
 	for _, t := range o.Tasks {
 		if (g.owesPart(t) || t.Directive && !t.Over) && t != o.before.task {

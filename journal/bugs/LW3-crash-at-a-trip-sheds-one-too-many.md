@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (wrong): If a gateway crashes just at a dispatcher's trip while its disk fails or hangs, that feeder is not counted, and one more is shed. The screen names it. Close it by name.
+Known issue (wrong): If a gateway crashes just at a dispatcher's trip and its disk fails, hangs or is lost, that feeder is not counted, and one more is shed. The screen names it. Close it by name.
 
 Found by a model-run test of the fixes, on real hosts. It was the cost of the fix of [KN6](KN6-crews-opening-counts-as-shed-after-a-crash.md): version 7 counted such a feeder, also if a crew had opened it.
 
@@ -21,7 +21,7 @@ Found by a model-run test of the fixes, on real hosts. It was the cost of the fi
 
 - **Limit.** A disk and a breaker cannot change in one step, so some pair of runs always looks the same after a crash.
   If the record is stored, the trip still in line or about to be refused, and a crew opens that feeder while the gateway is down, it counts as shed, as in [K1](K1-opening-just-after-a-trip.md). It has no permit, so the mesh never closes it.
-- **What is left.** A trip goes without its record if the write fails, or has taken 2 s. A crash just then sheds one more. `TestTripIsTheOrdersAfterACrashThoughTheDiskHasFailed` is expected to fail.
+- **What is left.** A trip goes without its record if the write fails, or has taken 2 s. A crash just then sheds one more, and so does one that takes the state with it before any report, as in night 3300497. `TestTripIsTheOrdersAfterACrashThoughTheDiskHasFailed` is expected to fail.
 - **The two runs.** Nothing can be stored. The trip leaves and the gateway crashes, or it crashes and a crew opens the feeder. The next process finds the same, and only the first is shed load.
   Only a gateway that refused to trip would part them. Full disks across a fleet would then stop an emergency order, which version 7 carries out. No second reader has checked this.
 - **Not chosen.** To store each trip when its turn on the line comes. Fifty breakers of one device would wait for fifty writes, and so would a sag's trips behind them.

@@ -1258,6 +1258,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN18](LN18-report-from-fast-clocks-answers-a-later-step.md) | A report from while all clocks ran ahead passed for the answer to a later step | fixed |
 | [LN19](LN19-reserve-of-version-7-is-called-shed.md) | A reserve at rest was still called shed, beside a gateway of version 7 | fixed |
 | [LN20](LN20-new-desk-does-not-give-way.md) | A desk on a new disk went on with an order after SCADA had taken over | fixed |
+| [ZN1](ZN1-restore-opens-a-crews-close-after-a-restart.md) | A restore opened a reserve that a crew had closed while its gateway was down | fixed |
+| [ZN2](ZN2-reserve-closes-twice-after-clocks-go-back.md) | A reserve was closed twice in a sag, after all clocks had gone back | fixed |
+| [ZN3](ZN3-order-trips-an-unseen-close.md) | An order tripped a feeder that a crew had closed while its gateway forgot it | fixed |
+| [ZN4](ZN4-old-word-of-a-returning-feeder.md) | A feeder that came back from another authority was shown as it had stood when it left | fixed |
+| [ZN5](ZN5-relief-for-a-returning-feeder.md) | A rotation relieved a feeder that had come back from another authority, and could not close | fixed |
+| [ZN6](ZN6-order-sheds-a-reserve-after-a-lost-state.md) | An order shed a reserve that a sag had closed, once its gateway had lost its state | fixed |
 | [WG1](WG1-rotation-relieves-a-feeder-that-cannot-close.md) | A rotation relieved a feeder whose gateway's disk or meter had failed | fixed |
 | [WG2](WG2-shed-by-hand-exits-0-beside-an-old-file.md) | A shed by hand exited with 0, though an old file left a feeder of its stage closed | fixed |
 | [WG3](WG3-gateway-with-no-row-closes-by-its-old-file.md) | A gateway that had lost its last row closed by its old file | fixed |

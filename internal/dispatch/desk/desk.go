@@ -70,6 +70,8 @@ type Desk struct {
 	recapped, carriedWords, outvoted time.Time
 	// inherited is when each feeder's hold from another authority was last looked into.
 	inherited map[int]time.Time
+	// wasOut is when each feeder was last reported open with no step's release to come, unless a known hand has closed it since.
+	wasOut map[int]time.Time
 
 	ledger step.Ledger
 	// recent holds the newest steps that the table allows, by rising slot.
@@ -130,7 +132,7 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 	return &Desk{
 		Memory: memory, Table: table, Dispatchers: dispatchers, ledger: step.Ledger{Board: memory.Board}, PastRead: upgraded,
 		reports: map[string]*heard{}, told: map[string]told{}, closers: map[int]*heard{}, twins: map[int]*heard{}, shares: map[int]*shares{}, carried: map[int]uint64{}, started: now,
-		inherited: map[int]time.Time{},
+		inherited: map[int]time.Time{}, wasOut: map[int]time.Time{},
 	}
 }
 

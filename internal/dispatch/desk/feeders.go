@@ -82,7 +82,7 @@ func (f *feeder) swaps() bool {
 }
 
 // closesFirst reports whether only a try can show that a feeder comes back, so that none is opened to relieve it until it has.
-func (f *feeder) closesFirst() bool { return f.seen && !f.explained }
+func (f *feeder) closesFirst() bool { return f.seen && (!f.explained || f.turn.left) }
 
 // counts reports whether its load stays off, towards the amount.
 func (f *feeder) counts() bool { return f.stays && !f.swaps() }
@@ -112,6 +112,7 @@ func (d *Desk) survey(began, now time.Time) []*feeder {
 
 func (d *Desk) look(at int, drill bool, began, now time.Time) *feeder {
 	t := d.turn(at)
+	t.left = t.left || !d.Table.Lists(at)
 	f := &feeder{Feeder: d.Table.Feeder(at), at: at, turn: t, load: d.load(at, nil), watchOnly: t.isOff() && t.WatchOnly}
 	f.inStep, f.spared, f.opened = d.Standing.Action(at) != step.Release, d.Board.Spares(at), d.Board.OpenedBy(at).Slot > 0
 	f.mayClose = t.isOff() && !t.wanted() && !t.Withdrawn && now.Before(t.Expires.Add(closeTakes))
@@ -119,7 +120,8 @@ func (d *Desk) look(at int, drill bool, began, now time.Time) *feeder {
 	if seen {
 		f.load, f.permit, f.seen, f.closer = d.load(at, s.MW), s.Permit, true, s.closer
 		f.unmoved, f.bar = s.Alarm == "missed" || s.Alarm == "held_back", d.barOf(f, s, began, now)
-		f.overruled, f.cameBack = s.closer && s.ClosedByAPerson(began), s.Order != nil && s.Order.CameBack && s.Order.Slot != t.Dismissed
+		f.overruled = s.closer && (s.ClosedByAPerson(began) || s.ClosedUnseen() && d.wasOut[at].After(began))
+		f.cameBack = s.Order != nil && s.Order.CameBack && s.Order.Slot != t.Dismissed
 		f.explained = s.explains
 		f.watchOnly = s.watchOnly && (t.WatchOnly || !t.isOff())
 		f.judge(s, d.stepOrder(s), drill)
@@ -247,6 +249,8 @@ func (f *feeder) unfit(s sight, drill bool) string {
 		return "it has been opened by name, and its gateway has yet to sign that it is closed"
 	case s.Mover != nil && (s.Mover.By == report.BySag || s.Mover.By == report.ByOperator):
 		return "it is a reserve that a shed has closed"
+	case s.ClosedUnseen() && s.Order != nil && s.Order.Reserve && s.Order.Wants == report.Closed:
+		return "it is a reserve that a shed may have closed"
 	case s.OtherShed:
 		return "an operator's shed would keep it from closing again"
 	case !s.closer:

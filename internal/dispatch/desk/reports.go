@@ -78,9 +78,12 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 			own = append(own, at)
 		}
 	}
+	// A feeder that has left the table may come back, and must not find an old word.
 	if len(own) == 0 {
+		d.forgetReports(from)
 		return
 	}
+	told := slices.Concat(own, d.formerFeeders(from))
 	h := &heard{
 		from: from, at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly, sheds: r.Sheds,
 		differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
@@ -94,7 +97,7 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 	if len(r.RefusedIn) == 0 || slices.Contains(r.RefusedIn, d.Table.Authority) {
 		h.refused = clip(r.Refused)
 	}
-	for _, at := range own {
+	for _, at := range told {
 		rows := d.Table.Namesakes(at)
 		isIt := func(b report.Breaker) bool {
 			return slices.ContainsFunc(rows, func(row int) bool { return d.Table.Feeder(row).Name == b.Name })
@@ -104,9 +107,28 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 			b.Why, b.CannotClose, b.NeedsNewOrder, h.breakers[at] = clip(b.Why), clip(b.CannotClose), clip(b.NeedsNewOrder), &b
 		}
 	}
-	d.keep(h, own)
+	d.keep(h, told)
 	d.takeStepOfFastClocks(now)
 	d.observe(own, now)
+}
+
+// formerFeeders returns those that a gateway has reported on, and that are in the table no more.
+func (d *Desk) formerFeeders(gateway string) (feeders []int) {
+	for _, filed := range []map[int]*heard{d.closers, d.twins} {
+		for at, h := range filed {
+			if h.from == gateway && !d.Table.Lists(at) && d.Table.Feeder(at) != nil {
+				feeders = append(feeders, at)
+			}
+		}
+	}
+	return feeders
+}
+
+func (d *Desk) forgetReports(gateway string) {
+	its := func(_ int, h *heard) bool { return h.from == gateway }
+	delete(d.reports, gateway)
+	maps.DeleteFunc(d.closers, its)
+	maps.DeleteFunc(d.twins, its)
 }
 
 // keep files a report. That of a standby which runs as the closer's agent may be older than the closer's last, and must not pass for that.
@@ -286,6 +308,18 @@ func (d *Desk) observe(feeders []int, now time.Time) {
 		} else {
 			d.seenClosed(at, s, now)
 		}
+		d.noteOut(at, s)
+	}
+}
+
+// noteOut remembers a feeder that no step is going to close, under each of its names.
+func (d *Desk) noteOut(at int, s sight) {
+	if s.Position == report.Open && (!d.turn(at).Held || !d.Table.Lists(at)) {
+		for _, row := range d.Table.Namesakes(at) {
+			d.wasOut[row] = s.at
+		}
+	} else if !s.ClosedUnseen() {
+		delete(d.wasOut, at)
 	}
 }
 

@@ -62,6 +62,8 @@ type Turn struct {
 	lastOpen time.Time
 	// closerSawOpen is set once its closer has said so. That one's reports come in sequence, whatever the clocks do.
 	closerSawOpen bool
+	// left is set if the feeder has been out of the table in this turn. Its gateway judges its permit anew only at the next step.
+	left bool
 	// guessed is set if the step that opened it is not known, so that Slot is an earlier turn's.
 	guessed bool
 	// stuckBy is the slot of the last directive that has failed to open it.

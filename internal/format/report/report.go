@@ -163,6 +163,11 @@ func (b *Breaker) ClosedByAPerson(after time.Time) bool {
 	return m != nil && m.To == Closed && (m.By == ByName || m.By == ByOther) && m.At.After(after)
 }
 
+// ClosedUnseen reports whether it was last seen closed, and its gateway cannot say by whom.
+func (b *Breaker) ClosedUnseen() bool {
+	return b.Mover != nil && b.Mover.To == Closed && b.Mover.By == ""
+}
+
 // OpenedBy reports whether it was last seen open, by some hand.
 func (b *Breaker) OpenedBy(hand Hand) bool {
 	return b.Mover != nil && b.Mover.To == Open && b.Mover.By == hand
@@ -199,6 +204,8 @@ type Order struct {
 	Waits bool `json:"waits,omitempty"`
 	// PutsBack is set if it opens what a shed has closed, as a reserve's restore does.
 	PutsBack bool `json:"putsBack,omitempty"`
+	// Reserve is set if it switches a reserve feeder.
+	Reserve bool `json:"reserve,omitempty"`
 	// CameBack is set if its close has left, and the breaker has moved and is open again.
 	CameBack bool `json:"cameBack,omitempty"`
 }

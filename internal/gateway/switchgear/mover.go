@@ -116,10 +116,11 @@ func (o *Output) causeOf(level float64, v View) (_ *Task, otherwise Hand) {
 }
 
 // causeBeforeTheStart goes by the state. A close is on record before it leaves. So is a step's trip, on a sound disk, and a sag's never is.
+// A task that was done before the breaker last stood otherwise has made its one move.
 func (o *Output) causeBeforeTheStart(level float64) (_ *Task, otherwise Hand) {
 	t := o.newest(func(t *Task) bool { return t.Lowered || t.Accepted || t.Leaving })
 	switch {
-	case t != nil && t.To == level && !t.Undone && (o.Mover == nil || t.Expires.After(o.Mover.At)):
+	case t != nil && t.To == level && !t.Undone && (o.Mover == nil || t.Stage != Done && t.Expires.After(o.Mover.At)):
 		return t, UnknownHand
 	case o.Mover != nil && level == Closed:
 		return nil, ByOther

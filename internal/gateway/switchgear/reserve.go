@@ -24,9 +24,10 @@ func (o *Output) reserveIsSpent(t *Task, v View) string {
 	}
 	for _, earlier := range slices.Backward(o.Tasks[:slices.Index(o.Tasks, t)]) {
 		untried := earlier.Stage == Due && !old(earlier, v)
+		beforeTheClose := o.last.lowers && o.last.task.triedReserve() && earlier.Seen.Before(o.last.left) // Whatever their dates say.
 		switch {
 		case earlier.Refused:
-		case earlier.EndsEvent && !earlier.Void:
+		case earlier.EndsEvent && !earlier.Void && !beforeTheClose:
 			return ""
 		case earlier.Kind != Close, untried:
 		case !earlier.closesByHand() && t.Follows(earlier.Order) || !v.Meter.NewEventSince(cmp.Or(earlier.sent, earlier.Seen)):

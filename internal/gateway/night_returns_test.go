@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// In these nights a gateway, a feeder or the time returns, and what was known before no longer holds.
+
+func (n *night) crewSwitches(b *nightBreaker) {
+	(&nightEvent{night: n, breaker: b}).switchFromSCADA()
+}
+
+func TestRestoreLeavesAReserveThatACrewHasClosedWhileItsGatewayWasDown(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		tie := n.breakers[nightTie]
+		n.setHertz(59.1)
+		time.Sleep(10 * second)
+		n.crewSwitches(tie)
+		time.Sleep(5 * second)
+		tie.yard.restart(true, second, func() { n.crewSwitches(tie) })
+		time.Sleep(5 * second)
+		n.setHertz(calmHertz)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestReserveIsClosedOnceInASagThoughAllClocksGoBackToTheLastRestore(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		tie := n.breakers[nightTie]
+		n.setHertz(59.1)
+		time.Sleep(40 * second)
+		n.setHertz(calmHertz)
+		for n.holds(func() bool { return !tie.open }) {
+			time.Sleep(nightPoll)
+		}
+		time.Sleep(11 * second)
+		n.setHertz(59.1)
+		time.Sleep(4 * second)
+		n.happens(func() { n.ahead = -19 * second }, "all clocks go back")
+		time.Sleep(2 * second)
+		n.crewSwitches(tie)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestOrderLeavesAFeederThatACrewHasClosedWhileItsGatewayLostItsState(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		b := n.breakers[2]
+		n.crewSwitches(b)
+		time.Sleep(5 * second)
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW), RotateS: 30}))
+		time.Sleep(5 * second)
+		n.doings.Go((&nightEvent{night: n, breaker: b, lasts: 8 * second}).loseAState)
+		time.Sleep(2 * second)
+		n.crewSwitches(b)
+		time.Sleep(80 * second)
+	})
+}
+
+func TestOrderPassesOverAReserveThatASagMayHaveClosed(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		tie := n.breakers[nightTie]
+		n.setHertz(59.1)
+		time.Sleep(10 * second)
+		(&nightEvent{night: n, breaker: tie, lasts: 2 * second}).loseAState()
+		time.Sleep(10 * second)
+		for _, b := range []*nightBreaker{n.breakers[1], n.breakers[3], n.breakers[5], n.breakers[6]} {
+			n.crewSwitches(b)
+		}
+		time.Sleep(5 * second)
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(2 * nightFeederMW)}))
+		time.Sleep(10 * second)
+		n.with(func() {
+			if tie.open {
+				n.wrong("an order sheds the reserve", tie)
+			}
+		})
+	})
+}
+
+func TestRotationOpensNothingForAFeederThatHasComeBackFromAnotherAuthorityAndCannotClose(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 3301010, kindsNamed(t, "-old-reports"), (*night).playEvents)
+}
+
+func TestScreenHasNoOldWordOfAFeederThatHasComeBackFromAnotherAuthority(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 3301249, kindsNamed(t, "-old-reports"), (*night).playEvents)
+}
+
+func TestOrderLeavesARenamedFeederThatACrewHasClosedWhileItsGatewayWasDown(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 3301952, kindsNamed(t, "-old-reports"), (*night).playEvents)
+}

@@ -1,0 +1,12 @@
+# ZN3: an order tripped a feeder that a crew had closed while its gateway forgot it
+
+State: fixed
+
+Found by [the drawn nights](../switching-nights.md), in seed 3301952.
+
+- **How it showed.** A feeder was open. A crew closed it while its gateway was down, which came back with a new name for it, or with no state. The standing order tripped it.
+- **Cause.** Only the gateway remembered who had moved a breaker, and this one could not say.
+- **Fix.** The desk remembers what it has seen open during the order, with no release to come. If that then reads closed by an unknown hand, only a new order takes it.
+- **Tests.** `TestOrderLeavesAFeederThatACrewHasClosedWhileItsGatewayLostItsState` and `TestOrderLeavesARenamedFeederThatACrewHasClosedWhileItsGatewayWasDown` fail without it.
+- **Cost.** If a restore closed it, and its gateway lost its state before it could report that, the order passes it over too.
+- **Limit.** A desk that has started since never saw it open. To that desk and that gateway it is a feeder that has been closed all along, which an order must be able to shed.
