@@ -240,7 +240,7 @@ func effectOf(b *report.Breaker, order *client.Result) effect {
 	if o == nil {
 		return its
 	}
-	if doneWithoutContact := b.Position == report.Unknown && o.Stage == report.Done; b.Position != o.Wants && !doneWithoutContact {
+	if doneWithoutContact := b.Position == report.Unknown && b.Mover == nil && o.Stage == report.Done; b.Position != o.Wants && !doneWithoutContact {
 		its.unmet = fmt.Sprintf("is not seen %s: %s", o.Wants, cmp.Or(b.Why, "its command is "+string(o.Stage)))
 		its.moving = o.Stage == report.Due
 	}

@@ -212,6 +212,17 @@ func TestCloseByNameSucceedsOnlyOnceItHasHeld(t *testing.T) {
 	}
 }
 
+func TestOrderByHandSucceedsOnAnUnknownPositionOnlyIfTheBreakerHasNoContact(t *testing.T) {
+	for mover, lacks := range map[*report.Mover]bool{nil: false, {By: report.ByName, To: report.Closed}: true} {
+		a, part := newAnswers(true), report.Order{Authority: "main", Slot: 1, Wants: report.Closed, Stage: report.Done}
+		a.closes = true
+		a.note("b", &report.Report{Breakers: []report.Breaker{{Name: "mill", Position: report.Unknown, Mover: mover, Order: &part}}}, &client.Result{Authority: "main", Slot: 1})
+		if a.lacking() != lacks {
+			t.Errorf("with the mover %v it says %q", mover, a.unmet())
+		}
+	}
+}
+
 func TestShedByHandNamesAFeederOfItsStageThatAnOldFileLeavesAlone(t *testing.T) {
 	body := sim.Layout("a-b")
 	body.Feeders = []manifest.Feeder{{Name: "mill", Gateways: []manifest.AgentID{1}, UnderFrequency: true, Points: []manifest.Point{{Key: "stage_kw", Value: "30000"}}}}

@@ -86,7 +86,7 @@ func (g *Gateway) followTables() {
 // hasLostItsRow reports whether a breaker was written from a table, as its contact's name shows, and that no longer gives it to this gateway.
 func (g *Gateway) hasLostItsRow(o *output) bool {
 	table := g.feeders[g.mesh.Authority].table
-	return table != nil && o.position != nil && o.position.name == o.name+"/position" && table.TakenFrom(g.state.Agent, o.name)
+	return table != nil && o.position != nil && o.position.name == o.name+"/position" && table.TakenFrom(g.state.Agent, o.name, g.authorities)
 }
 
 // rewiredUnderANewName says so if a row that the file lacks may be a breaker's, and has another contact. The file's may then be another breaker's.

@@ -86,6 +86,33 @@ func TestOrderPassesOverAReserveThatASagMayHaveClosed(t *testing.T) {
 	})
 }
 
+func TestHoldThatHasEndedInAnotherAuthorityDoesNotComeBackWithItsFeeder(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "ZG2", "the reserve misses its sag")
+	onNight(t, 1, kindsNamed(t, "south"), func(n *night) {
+		tie := &nightEvent{night: n, breaker: n.breakers[nightTie], lasts: second}
+		move := func() {
+			tie.changeAuthority()
+			time.Sleep(20 * second)
+		}
+		n.direct(n.centres[0], "main", qmeshv1.DirectRequest_ACTION_OPEN, "f8")
+		move()
+		if !n.direct(n.centres[0], "south", qmeshv1.DirectRequest_ACTION_CLOSE, "f8") {
+			t.Error("the close fails")
+		}
+		time.Sleep(20 * second)
+		tie.switchFromSCADA()
+		move()
+		n.setHertz(59.1)
+		time.Sleep(10 * second)
+		n.with(func() {
+			if tie.breaker.open {
+				n.wrong("the reserve misses its sag", tie.breaker)
+			}
+		})
+	})
+}
+
 func TestRotationOpensNothingForAFeederThatHasComeBackFromAnotherAuthorityAndCannotClose(t *testing.T) {
 	tooltest.Slow(t)
 	onNight(t, 3301010, kindsNamed(t, "-old-reports"), (*night).playEvents)

@@ -455,6 +455,7 @@ func TestGatewayThatHasLostItsLastRowStillShedsAndClosesNothing(t *testing.T) {
 	for name, change := range map[string]func(*manifest.Feeder){
 		"moved":   func(f *manifest.Feeder) { f.Gateways = []manifest.AgentID{3} },
 		"retired": func(f *manifest.Feeder) { f.Retired = true },
+		"south":   func(f *manifest.Feeder) { f.Authority = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			onTable(t, dualUse, func(b *bench) {

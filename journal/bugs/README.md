@@ -1264,6 +1264,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [ZN4](ZN4-old-word-of-a-returning-feeder.md) | A feeder that came back from another authority was shown as it had stood when it left | fixed |
 | [ZN5](ZN5-relief-for-a-returning-feeder.md) | A rotation relieved a feeder that had come back from another authority, and could not close | fixed |
 | [ZN6](ZN6-order-sheds-a-reserve-after-a-lost-state.md) | An order shed a reserve that a sag had closed, once its gateway had lost its state | fixed |
+| [ZG1](ZG1-substation-moves-and-a-hold-is-lost.md) | A breaker that was open by name closed once its whole substation had moved to another authority | fixed |
+| [ZG2](ZG2-ended-hold-comes-back-with-its-feeder.md) | A hold that has ended in another authority comes back with its feeder | open |
+| [ZG3](ZG3-close-exits-0-on-an-unknown-position.md) | An order by hand exited with 0 though its breaker's contact had become unknown | fixed |
 | [WG1](WG1-rotation-relieves-a-feeder-that-cannot-close.md) | A rotation relieved a feeder whose gateway's disk or meter had failed | fixed |
 | [WG2](WG2-shed-by-hand-exits-0-beside-an-old-file.md) | A shed by hand exited with 0, though an old file left a feeder of its stage closed | fixed |
 | [WG3](WG3-gateway-with-no-row-closes-by-its-old-file.md) | A gateway that had lost its last row closed by its old file | fixed |

@@ -103,12 +103,13 @@ func (t *Table) MayReplace(name string, at int) (may, trip, contact bool) {
 	return false, false, false
 }
 
-// TakenFrom reports whether a feeder of some name has or has had a row, and is not a gateway's now, in any authority.
+// TakenFrom reports whether a feeder of some name has or has had a row, and is not a gateway's now, in any authority that it knows.
 // Once no row at all is left, the gateways' own files govern again.
-func (t *Table) TakenFrom(gateway, name string) (taken bool) {
+func (t *Table) TakenFrom(gateway, name string, knows []string) (taken bool) {
 	inUse := false
 	for at, f := range t.body.Feeders {
-		if f.Name == name && !f.Retired && slices.Contains(t.Gateways(at), gateway) {
+		known := int(f.Authority) < len(t.body.Authorities) && slices.Contains(knows, t.body.Authorities[f.Authority].Name)
+		if f.Name == name && !f.Retired && known && slices.Contains(t.Gateways(at), gateway) {
 			return false
 		}
 		taken, inUse = taken || f.Name == name, inUse || !f.Retired
