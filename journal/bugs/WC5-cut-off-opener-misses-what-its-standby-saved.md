@@ -1,8 +1,6 @@
 # WC5: an opener that was cut off acted as if it had missed no round
 
-State: partly fixed
-
-Known issue (wrong): Just after a cut of many minutes, an id with no date that a standby saved early in it can be called `aborted` at the host that was cut off. Date your ids.
+State: fixed
 
 Found by a model-run test of voting, on real hosts.
 
@@ -11,10 +9,17 @@ Found by a model-run test of voting, on real hosts.
 - **Fix.** Where an answer rests on an id's not being saved, and the authority has another opener, the host first reads the slots that could have it from a quorum. That is before each refusal, and before it opens an id ahead of a later one whose first try no longer waits there.
 - **Tests.** `TestIDThatAStandbyHasSavedUnheardIsNotCalledPassed` and `TestRetryDoesNotFollowALaterIDThatAStandbyHasSavedUnheard`.
 - **Cost.** Those answers take one read of the mesh, for each 512 slots of the id's age, and wait while no quorum is in reach. The agent's later proposals of that urgency wait behind. A first try that nothing follows reads nothing.
-- **What is left.** For an id with no date the reading begins 256 slots before it first came. `TestUndatedIDThatAStandbySavedEarlyInALongCutIsNotCalledPassed` is the expected failure.
+
+## Ids with no date
+
+The first fix read only 256 slots back for those. And a reading that began for an opening was not widened if it showed that the id had been passed.
+
+- **Fix.** Before a refusal the host reads all slots for which the id would be remembered. It reads the newest first, four pages at once, and stops when it finds the id. It reads no settled slot twice.
+- **Tests.** `TestUndatedIDThatAStandbySavedEarlyInALongCutIsNotCalledPassed` and `TestRetryIsNotCalledPassedByALaterIDThatAStandbySavedAfterIt`. `TestDaysSlotsAreReadForTheFirstRefusalOnly` holds the cost.
+- **Cost.** The first such refusal after a start asks each voter for 85 pages, at a period of 2 s. No other proposal waits for that. One that gives up meanwhile is told so, and its retry goes on from there. It was not timed on a large electorate.
 
 | Tried | Why not |
 | --- | --- |
-| To read the whole day for which an id is remembered | 85 pages took 11 s for each refusal, in the simulator |
+| To read that whole day anew each time, a page at a time | 85 pages took 11 s for each refusal, in the simulator |
 | To read from the last round that the host holds | The same in an idle authority. And its own first round after the heal hides the gap |
 | To hold up the whole queue, for a deadline at most | Other agents waited for nothing, and after that deadline the agent's last proposal passed all the others |

@@ -102,6 +102,8 @@ func (l *Log) accountFor(round *OpenRound) bool {
 		return false
 	case slot < l.RememberedFrom(), !l.AmongOthers(round.Slot, tally.Slot{Term: l.spec().Term}):
 		return true
+	case round.Motion.Opened.After(l.env.Wall()): // Its opener's clock is ahead, and this host can take it up before the slot is over.
+		return false
 	case l.Stranded(slot), tally.Overridden(l.env.Chain, tally.Slot{Authority: l.id, Term: round.Slot.Term, Number: endOfTime}):
 		l.doubtAllIDs(slot)
 		return true

@@ -50,3 +50,6 @@ func (l *Log) NotePrunedID(slot uint64, id string) { l.keepPrunedID(usedID{slot,
 func AsksForReport(p core.Packet) bool { return asks(p, kindSurvey) }
 
 func IsBulletin(p core.Packet) bool { return p.Payload[0] == packetBulletin }
+
+// AccountFor is told of an open round that this host has not taken up.
+func (l *Log) AccountFor(round *OpenRound) bool { return l.accountFor(round) }

@@ -4,6 +4,8 @@ package history
 type settler struct {
 	// surveyed also holds those in which a quorum has shown all that it knows, but may have restarted too lately to vouch for.
 	settled, surveyed Spans
+	// searched holds those that Survey has settled, so that a day's are read only once.
+	searched Spans
 	// tried holds the slots that have been asked about since page began. A page is MaxSpan slots.
 	tried   Spans
 	page    uint64
@@ -42,21 +44,16 @@ func (l *Log) Surveyed(span Span) bool {
 	return l.settler.surveyed.Skip(max(span.From, l.floor())) >= span.Below
 }
 
-// Survey has a quorum show the rounds that it knows of in the first page of a span, and keeps their outcomes.
-// It calls done later, with the slot below which that is so. If it has heard no quorum, that is the span's first.
-func (l *Log) Survey(span Span, done func(reached uint64)) {
-	from := min(l.settler.surveyed.Skip(max(span.From, l.floor())), span.Below)
-	asked := Span{From: from, Below: min(from+MaxSpan, span.Below)}
-	if asked.From == asked.Below {
-		l.env.After(0, func() { done(span.Below) })
-		return
-	}
-	l.settle(asked, func(_ Spans, heardQuorum bool) {
-		if heardQuorum {
-			done(asked.Below)
-		} else {
-			done(span.From)
-		}
+// Unsurveyed returns those of some slots in which Survey may still find an outcome.
+func (l *Log) Unsurveyed(slots Spans) Spans {
+	return slots.Within(Span{From: l.floor(), Below: endOfTime}).Minus(l.settler.surveyed).Minus(l.settler.searched)
+}
+
+// Survey has a quorum show the rounds that it knows of in up to MaxSpan slots, and keeps their outcomes. It calls done later.
+func (l *Log) Survey(page Span, done func(heardQuorum bool)) {
+	l.settle(page, func(settled Spans, heardQuorum bool) {
+		l.settler.searched = l.settler.searched.With(settled...).Newest()
+		done(heardQuorum)
 	})
 }
 

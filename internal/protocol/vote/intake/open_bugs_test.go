@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -20,18 +19,4 @@ func TestOrderOutlastsADiskThatIsLostBeforeAnyCopyHasLeft(t *testing.T) {
 	o.Run(20 * time.Second)
 	_ = o.ask("shed", false)
 	o.wantPassed(o.ask("restore", false))
-}
-
-func TestUndatedIDThatAStandbySavedEarlyInALongCutIsNotCalledPassed(t *testing.T) {
-	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "WC5", "does not get the saved round")
-	o := withOpenerThatHasNoVote(t)
-	o.Partition(0)
-	o.Hosts[1].Do(func(n *node.Node) { n.Proposals.Add(queued(1, "early")) })
-	o.Run(10 * time.Minute)
-	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Reserve(queued(0, "early")) })
-	o.Heal()
-	o.Run(6 * time.Second)
-	_ = o.ask("later", false)
-	o.wantRound("early")
 }

@@ -38,6 +38,8 @@ type queue struct {
 	// fronts holds the arrival before which all of an agent's ids are passed, for places that are told of late.
 	fronts     map[manifest.AgentID]uint64
 	recoveries map[manifest.AgentID]*recovery
+	// reading counts the pages that surveys wait for.
+	reading int
 
 	// copies are those that this host keeps, its own too. lastRow is the key of the last.
 	copies  []*copied

@@ -16,10 +16,14 @@ import (
 
 var errSurveying = errors.New("this host is asking the voters what was saved since the agent's earlier proposals")
 
-// survey is such a reading, for one proposal.
+// maxReading is how many pages a queue reads at once, besides each proposal's first.
+const maxReading = 4
+
+// survey is such a reading, for one proposal. passed is what its place said as it began.
 type survey struct {
-	left    history.Span
-	reading bool
+	unread        history.Spans
+	reading       int
+	begun, passed bool
 }
 
 // doubted returns the first place that would change a proposal's answer if its id were saved, or nil.
@@ -43,7 +47,9 @@ func (q *queue) firstChance(e *place) uint64 {
 	if counted {
 		from = q.presentSlot()
 	}
-	if e.passed || counted { // A passed one may have gone to the other opener first.
+	if e.passed { // It may have gone to the other opener first, at any time.
+		from = 0
+	} else if counted {
 		from = cmp.Or(date, from-min(from, history.MaxSpan/2))
 	}
 	return max(from, date, q.rounds.History.Log(q.authority).RememberedFrom())
@@ -52,26 +58,44 @@ func (q *queue) firstChance(e *place) uint64 {
 // awaitSurvey returns nil once a proposal may be answered.
 func (q *queue) awaitSurvey(p *Proposal) *round.BusyError {
 	log := q.rounds.History.Log(q.authority)
-	if p.survey == nil {
-		e := q.doubted(p)
-		if _, taken := log.RoundOf(p.Question.ID); e == nil || taken || len(q.rounds.Terms.Of(q.authority).Openers()) < 2 {
-			return nil
-		}
-		p.survey = &survey{left: history.Span{From: q.firstChance(e), Below: q.presentSlot()}}
-	}
-	s := p.survey
-	if s.left.From >= s.left.Below {
+	if _, taken := log.RoundOf(p.Question.ID); taken {
 		return nil
 	}
-	if !s.reading && q.env.CatchUp.Complete() {
-		s.reading = true
-		log.Survey(s.left, func(reached uint64) {
-			pause := firstRepeat
-			if reached > s.left.From {
-				s.left.From, pause = reached, 0
-			}
-			q.env.After(pause, func() { s.reading = false })
-		})
+	if p.survey == nil || p.survey.passed != p.place.passed { // A refusal rests on other slots than an opening does.
+		e := q.doubted(p)
+		if e == nil || len(q.rounds.Terms.Of(q.authority).Openers()) < 2 {
+			return nil
+		}
+		p.survey = &survey{unread: history.Spans{}.With(history.Span{From: q.firstChance(e), Below: q.presentSlot()}), passed: p.place.passed}
+	}
+	s := p.survey
+	if s.unread = log.Unsurveyed(s.unread); len(s.unread) == 0 && s.reading == 0 {
+		return nil
+	}
+	for len(s.unread) > 0 && (!s.begun || q.reading < maxReading) && q.env.CatchUp.Complete() {
+		q.readNewestPage(s)
 	}
 	return &round.BusyError{Reason: errSurveying, RetryAfter: outcomePoll, OnlyThis: true}
+}
+
+// readNewestPage begins where a saved id is likeliest, since that ends the survey.
+func (q *queue) readNewestPage(s *survey) {
+	below := s.unread[len(s.unread)-1].Below
+	page := history.Span{From: max(s.unread[0].From, below-min(below, history.MaxSpan)), Below: below}
+	s.unread, s.begun = s.unread.Within(history.Span{Below: page.From}), true
+	s.reading++
+	q.reading++
+	q.rounds.History.Log(q.authority).Survey(page, func(heardQuorum bool) {
+		var pause time.Duration
+		if !heardQuorum {
+			pause = firstRepeat
+		}
+		q.env.After(pause, func() {
+			s.reading--
+			q.reading--
+			if !heardQuorum {
+				s.unread = s.unread.With(page)
+			}
+		})
+	})
 }

@@ -56,3 +56,40 @@ func TestRetryDoesNotFollowALaterIDThatAStandbyHasSavedUnheard(t *testing.T) {
 	o.saveBehindACut("shed")
 	o.wantPassed(o.ask("restore", false))
 }
+
+func TestUndatedIDThatAStandbySavedEarlyInALongCutIsNotCalledPassed(t *testing.T) {
+	tooltest.Slow(t)
+	o := withOpenerThatHasNoVote(t)
+	o.Partition(0)
+	o.Hosts[1].Do(func(n *node.Node) { n.Proposals.Add(queued(1, "early")) })
+	o.Run(10 * time.Minute)
+	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Reserve(queued(0, "early")) })
+	o.Heal()
+	o.Run(6 * time.Second)
+	_ = o.ask("later", false)
+	o.wantRound("early")
+}
+
+func TestRetryIsNotCalledPassedByALaterIDThatAStandbySavedAfterIt(t *testing.T) {
+	tooltest.Slow(t)
+	o := withOpenerThatHasNoVote(t)
+	o.Partition(0)
+	o.Hosts[1].Do(func(n *node.Node) { n.Proposals.Add(queued(1, "first")) })
+	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Reserve(queued(0, "first")) })
+	o.Run(20 * time.Second)
+	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Reserve(queued(0, "second")) })
+	o.saveBehindACut("second")
+	o.wantRound("first")
+}
+
+func TestDaysSlotsAreReadForTheFirstRefusalOnly(t *testing.T) {
+	tooltest.Slow(t)
+	o := withOpenerThatHasNoVote(t)
+	_ = o.ask("later", false)
+	o.wantPassed(o.ask("restore", false))
+	p, answer := queued(0, "shed"), errNoAnswer
+	p.Done = func(_ round.Opened, err error) { answer = err }
+	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Add(p) })
+	o.Run(500 * time.Millisecond)
+	o.wantPassed(answer)
+}

@@ -34,7 +34,7 @@ var onceFailed = []uint64{
 	1700034384, 1800001508, 1800001605, 1900000537, 1900011294, 1900018292,
 	2200012844, 2200076252, 2400006981,
 	3878, 91038428, 91054435, 91055770, 730130598,
-	41036798, 148, 5153, 7067, 9828, 7705626, 7718353, 5635, 9223,
+	41036798, 148, 5153, 7067, 9828, 7705626, 7718353, 5635, 9223, 833,
 }
 
 func TestRelayThatNeverSignsStaysWithinItsCredit(t *testing.T) {
@@ -44,14 +44,6 @@ func TestRelayThatNeverSignsStaysWithinItsCredit(t *testing.T) {
 		if v := schedule.Run(seed, schedule.Options{}).Violation; v != nil {
 			t.Error(v)
 		}
-	}
-}
-
-func TestOneVotersOldDisksAmongHandoversCostNoUndatedID(t *testing.T) {
-	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "WC6", "no host can tell whether that id was saved")
-	if v := schedule.Run(833, schedule.Options{}).Violation; v != nil {
-		t.Error(v)
 	}
 }
 
