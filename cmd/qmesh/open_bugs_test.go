@@ -18,7 +18,6 @@ import (
 
 func TestIncidentReportsOnATermThatBeginsWhileItRuns(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "ER5", "unknown manifest 2")
 	inquireAcrossATerm(t, true)
 }
 
@@ -46,8 +45,12 @@ func inquireAcrossATerm(t *testing.T, meanwhile bool) {
 		q.Read = func() error {
 			return q.Rounds.FromHost(t.Context(), io.Discard, interrupted{client.Service(conn, credential, agentService), beginTerm})
 		}
-		if _, err := q.Write(t.Context(), filepath.Join(t.TempDir(), "report")); err != nil {
-			t.Error(err)
+		dir := filepath.Join(t.TempDir(), "report")
+		if r, err := q.Write(t.Context(), dir); err != nil || r.Rounds != 2 {
+			t.Fatalf("the report is %+v: %v", r, err)
+		}
+		if said, err := typed("verify %s --network %s", dir, mesh.Chain.Latest().NetworkID()); err != nil {
+			t.Errorf("%v: %s", err, said)
 		}
 	})
 }

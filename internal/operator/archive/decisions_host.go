@@ -177,7 +177,7 @@ func (l *hostList) addOutcomes(ctx context.Context, slots []*qmeshv1.Result) err
 		}
 	}
 	report, err := l.network.Bundle(page)
-	if errors.Is(err, verify.ErrCannotJudge) && l.Visit == nil { // A term has begun since. A visitor has built on the old manifests.
+	if errors.Is(err, verify.ErrCannotJudge) { // A term has begun since. Each round names the manifests that judged it.
 		if err = l.fetchManifests(ctx); err == nil {
 			report, err = l.network.Bundle(page)
 		}
