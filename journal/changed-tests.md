@@ -699,3 +699,4 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | KL2's expected failure, again | A seed with only a late round still fails it, but no longer ends it. After the fixes of messages, seed 4 missed nothing, and seed 2 had a round of 2,087 ms before any seed had missed a message | None of its seven seeds missed a message, so it has four more, and keeps those. On seeds 101 to 116, 11 miss messages and 11 have a late round, and with 53d15773 10 and 9. Such rounds are [KL1](bugs/KL1-slow-steps.md). No second reader has checked this row |
 | `check-schedules` | Seed 833 is an expected failure now, and seed 10,001 takes its place. It runs two batches | Undone: [WC6](bugs/WC6-undated-ids-are-refused-after-disks-and-handovers.md) is fixed, and it runs 1 to 10,000 again |
 | The nights' judge | A hold outlasts a crew's close (3301674). A feeder may count either way once the order has released it to a sag's shed (3301580, 3301621), or if an earlier order's has left the table and cannot be read (3300742). At dawn SCADA also closes a tie that has read open ever since an order's trip (3301554) | The old judge differed from the manual in each. The first is stricter on closes. No second reader has checked this row |
+| `TestHostThatPrunesSettlesTheUnusedSlotsOfARetiredAuthority` | It was an expected failure with one run of `archive`. It now has two runs, and must pass | [EL4](bugs/EL4-retirement-leaves-passed-slots-stranded.md) left the slots open for good, and the test still fails without the fix. On an archiver one run must still do. No second reader has checked this row |

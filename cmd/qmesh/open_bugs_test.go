@@ -57,17 +57,16 @@ func inquireAcrossATerm(t *testing.T, meanwhile bool) {
 
 func TestHostThatPrunesSettlesTheUnusedSlotsOfARetiredAuthority(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "EL4", "(?s:.*)still open at the last run")
-	archiveAfterARetirement(t, "a")
+	archiveAfterARetirement(t, "a", 2) // The first run files the motion, and the second goes by it.
 }
 
 func TestArchiverSettlesTheUnusedSlotsOfARetiredAuthority(t *testing.T) {
 	tooltest.Slow(t)
-	archiveAfterARetirement(t, "e")
+	archiveAfterARetirement(t, "e", 1)
 }
 
 // The first motion comes over a page after the slots that the first run goes past.
-func archiveAfterARetirement(t *testing.T, host string) {
+func archiveAfterARetirement(t *testing.T, host string, runs int) {
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, folder := startPruning(t), t.TempDir()
 		mesh.Convict("d", "a")
@@ -81,7 +80,10 @@ func archiveAfterARetirement(t *testing.T, host string) {
 		tooltest.Must(0, manifestCommand(mesh.Folder("a"), "publish", retirement...))
 		time.Sleep(20 * time.Second)
 		mesh.awaitPruned("a")
-		run, _ := typed("archive %s --dir %s", folder, mesh.Folder(host))
+		var run string
+		for range runs {
+			run, _ = typed("archive %s --dir %s", folder, mesh.Folder(host))
+		}
 		if said, err := typed("decisions --archive %s --network %s", folder, mesh.Chain.Latest().NetworkID()); err != nil || !strings.Contains(said, "monday") {
 			t.Errorf("after the run\n%s\nthe list is\n%s", run, said)
 		}

@@ -985,7 +985,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [EO6](EO6-host-behind-the-accused-clears-it.md) | A host behind the accused cleared it | fixed |
 | [EO5](EO5-decisions-asks-no-archiver.md) | On a voter, `decisions` left out the rounds that the archivers held | fixed |
 | [EO7](EO7-manuals-install-cannot-read-the-manifests.md) | The manual's install during a recovery could not read the manifests | fixed |
-| [EL4](EL4-retirement-leaves-passed-slots-stranded.md) | Slots that an archive had gone past stayed stranded once their authority was retired | partly fixed |
+| [EL4](EL4-retirement-leaves-passed-slots-stranded.md) | Slots that an archive had gone past stayed stranded once their authority was retired | fixed |
 | [ER5](ER5-decisions-fails-when-a-term-begins.md) | `decisions` failed in mid-row if a term began while it ran | fixed |
 
 ## Found in version 6, and in its fixes

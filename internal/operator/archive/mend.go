@@ -75,11 +75,28 @@ func (w *Writer) fillGap(ctx context.Context, p *Progress, gap *qmeshv1.SlotRang
 // fill archives some slots that lie before later files, and returns how far it got.
 func (w *Writer) fill(ctx context.Context, p *Progress, r *qmeshv1.SlotRange, skip func(*qmeshv1.SlotRange) error) (reached uint64, err error) {
 	var part Progress
-	start := reader{host: w.host, authority: r.GetAuthority(), overrides: w.overrides, next: r.GetFromSlot(), below: r.GetBelowSlot()}
+	start := reader{host: w.host, authority: r.GetAuthority(), overrides: w.overrides, next: r.GetFromSlot(), below: r.GetBelowSlot(), filed: w.firstFiled}
 	if archiveindex.Has(w.index.GetStranded(), start.authority, start.next) { // A gap stays a gap until it is settled.
 		start.unusedRuns = maxUnusedRuns
 	}
 	err = w.walk(ctx, &part, start, skip)
 	p.Outcomes, p.Open = p.Outcomes+part.Outcomes, append(p.Open, part.Open...)
 	return part.Below, err
+}
+
+// firstFiled returns the first outcome in the files that earlier runs began at a slot or later, or nil. A file that is not sound shows nothing.
+func (f *folder) firstFiled(authority string, from uint64) *qmeshv1.Result {
+	for _, file := range f.series[prefix(authority)].rounds {
+		if file.from < from {
+			continue
+		}
+		bundle, err := f.sound(file.path)
+		if err != nil {
+			return nil
+		}
+		if slots, _ := slotsIn(bundle); len(slots) > 0 {
+			return &qmeshv1.Result{Authority: authority, Slot: slots[0], Evidence: bundle.GetOutcomes()[0]}
+		}
+	}
+	return nil
 }

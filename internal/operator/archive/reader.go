@@ -47,6 +47,8 @@ type reader struct {
 	unusedRuns int
 	// closedBy is when no slot is open any more that had begun before the run. Unless it is zero, the reader waits once for those that hold up an outcome.
 	closedBy time.Time
+	// filed, unless it is nil, returns the first outcome that the archive holds from a slot on, or nil.
+	filed func(authority string, from uint64) *qmeshv1.Result
 	// unsure is the first slot since the last outcome that may be empty.
 	unsure *qmeshv1.Result
 	// unnamed is set if no motion can show that all since then were.
@@ -125,6 +127,9 @@ func (r *reader) settleEnd(ctx context.Context, bundle *qmeshv1.Bundle) error {
 		return nil
 	}
 	next, err := r.host.nextOutcome(ctx, r.authority, r.below)
+	if err == nil && r.filed != nil && (next == nil || previous(next) >= r.below) { // The host may have pruned the next round.
+		next = r.filed(r.authority, r.below)
+	}
 	if err != nil || !r.overrides.noRoundSince(r.unsure, next) {
 		return err
 	}

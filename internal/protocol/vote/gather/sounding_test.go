@@ -132,6 +132,25 @@ func TestRelayThatPassesOnlySoundingsCostsASwampedOpenerNoRound(t *testing.T) {
 	}
 }
 
+func TestRelayThatDropsAllAfterATrueAllClearCostsASwampedOpenerNoRound(t *testing.T) {
+	tooltest.ExpectFailure(t, "SN1", "got no reply")
+	for _, swamped := range []bool{false, true} {
+		d := newDetour(t)
+		d.round()
+		d.attackThePlainTree()
+		delete(d.Conduct, d.Host("x").ID)
+		d.soundIf(swamped)
+		d.dropRouted("x")
+		if d.call(d.series("a"), gather.Request{}) < period {
+			continue
+		}
+		if !swamped {
+			t.Fatal("the control fails too")
+		}
+		t.Error("the call got no reply")
+	}
+}
+
 func TestRelayThatHoldsRepliesBackGetsNoAllClear(t *testing.T) {
 	for _, hold := range []time.Duration{period / 2, period * 5 / 4, 30 * period} {
 		d := newDetour(t)
