@@ -1335,3 +1335,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WY2](WY2-restart-with-a-wrong-clock-strands-a-feeder.md) | A restart of a gateway whose clock is fast strands what is shed | open |
 | [WY3](WY3-inherited-hold-outlasts-a-close.md) | An inherited hold outlasted a close from SCADA | fixed |
 | [WY4](WY4-close-is-called-done-too-soon.md) | A close by name was called done before it had been seen to hold | fixed |
+| [ZO1](ZO1-repeat-of-a-saved-id-passes-a-new-one.md) | The repeat of a saved id made a new proposal `aborted` | fixed |

@@ -135,6 +135,7 @@ func (in *Intake) Add(p *Proposal) {
 	q.orderByNamedSlots(p)
 	switch {
 	case opened.Repeated:
+		q.dateBy(p.place, opened.Motion)
 		q.noteRound(p.place)
 		p.Done(opened, nil)
 	case in.closed != nil:

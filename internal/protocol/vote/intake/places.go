@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/signing"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -61,7 +62,7 @@ func newQueue(in *Intake, authority manifest.AuthorityID) *queue {
 	})
 	in.rounds.Results.Watch(func(r round.Result) {
 		if r.Authority == authority && r.State == round.Saved {
-			q.noteSaved(r.Motion.ID)
+			q.noteSaved(r.Motion)
 		}
 	})
 	return q
@@ -202,6 +203,16 @@ func (q *queue) makeRoom(agent manifest.AgentID) {
 	}
 }
 
+// dateBy moves a place back to when its own agent's round of that id opened. The place was a repeat's, which came before this host had the round.
+// An arrival that is still to come was dated by a wrong clock, and cannot be compared. It reorders the queue, so run must not call it.
+func (q *queue) dateBy(e *place, m *tally.Motion) {
+	opened, now := m.Opened.UnixNano(), q.env.Wall().UnixNano()
+	unnoted := q.fronts[e.agent] < e.arrival
+	if unnoted && 0 < opened && opened < int64(e.arrival) && int64(e.arrival) <= now && m.Proposer == q.env.Manifest().Agents[e.agent].Name {
+		q.copySoon(q.entryOf(q.placeAt(entry{q.authority, e.agent, uint64(opened), e.id, false})))
+	}
+}
+
 // noteRound marks all that an agent gave before a proposal which has a round.
 func (q *queue) noteRound(opened *place) {
 	if q.passAllBefore(opened.agent, opened.arrival) {
@@ -222,9 +233,11 @@ func (q *queue) passAllBefore(agent manifest.AgentID, arrival uint64) (passes bo
 }
 
 // noteSaved ends an id's places. Its round may have been another host's.
-func (q *queue) noteSaved(id string) {
-	for _, e := range q.places {
+func (q *queue) noteSaved(m *tally.Motion) {
+	id := m.ID
+	for _, e := range slices.Clone(q.places) {
 		if e.id == id {
+			q.dateBy(e, m)
 			q.noteRound(e)
 		}
 	}
