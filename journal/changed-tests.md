@@ -615,19 +615,19 @@ The rule went, and so two tests of it were replaced. `TestOverloadedHostSlowsIts
 ## Version 8
 
 A model that wrote none of these changes read each test, checker, scenario and step of CI that has changed since 90591010. A verdict comes from reading, unless it says "ran".
-No scenario file changed, and nor did the lab's checker. No expected failure was added to a test that had passed.
+No scenario file changed, and nor did the lab's checker. One case that had passed is now an expected failure, of KW6.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
 | The schedules' queue: its faults | It also draws a lost disk or a move, urgent proposals, named slots, double tries and lost refusals | Harder in kind, but **it was thinner in the old faults, and has them all again.** Two draws in five went to the new ones, and after the first of those did nothing. Ran: of CI's 909 such seeds, three failed in the thinner form and two in the full one. Seed 7067 is in the next row. The others showed [OP2](bugs/OP2-order-of-named-slots-is-lost-with-a-disk.md). All 909 now pass in both forms |
-| The schedules' queue: its check | It ranks by first try and by named slots, and forbids refusing an agent's last | Stricter, but it raised a false alarm on seed 7067. It moved back a proposal that had been passed, and whose refusal was yet to come. Such a one now keeps its rank, and so may not be saved later. This reader wrote that line, so it still needs another |
+| The schedules' queue: its check | It ranks by first try and by named slots, and forbids refusing an agent's last | Stricter, but it raised a false alarm on seed 7067. It moved back a proposal that had been passed, and whose refusal was yet to come. Such a one now keeps its rank, and so may not be saved later. A model-run second reading agrees: the excuse needs a later decision that has had a round |
 | The outside check's `gets-slot` | It excuses a routine proposal that was `aborted` beside an urgent one which got a slot | A new excuse, which RV22's fix needs. It takes that code and that overlap, on one host |
 | Its `queue-order` | A passed proposal may no longer open at all | Stricter |
 | The relay's tests of fences | Their mesh grew from 256 hosts to 300 | **It had left the edge, and is 256 again.** Ran: they pass. Only the new test of detours needs 300 |
 | `TestRetryNeverFollowsALaterProposalUnlessItsCallerWasTold` | Now `…ThoughItsRefusalIsLost`: both retries are refused, and a new id opens | Stricter. The old one demanded IM2 |
 | `TestUrgentProposalCostsAWaitingOneNothingAndKeepsItsRetry` | Now `TestUrgentProposalKeepsItsRetryAndWhatItPassedIsRefused` | As strict. The old one demanded RV22 |
 | `TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded` | The urgent ones come from a second agent | As strict. Its demands are the same, and the row above has the one agent |
-| `TestVoteHeldForASilentAgentIsWaitedForOnlyIfItCanBeInTime` | Now `TestVotesHeldForASilentAgentAreWaitedForOnLongPaths`: at 220 ms it wants a winner, and allows it to be late | That is d3151040's demand again, and the old one demanded RV1. At 100 ms it must still be in time |
+| `TestVoteHeldForASilentAgentIsWaitedForOnlyIfItCanBeInTime` | Now `TestVotesHeldForASilentAgentAreWaitedForOnLongPaths`: at 220 ms it wants a winner, and allows it to be late | That is d3151040's demand again, and the old one demanded RV1. At 100 ms it must still be in time. A model-run second reading finds it stricter in the verdict and **looser in time** at 220 ms. The manual says that such a retry may be late, and [KL1](bugs/KL1-slow-steps.md) has late rounds on slow links |
 | `TestBallotsBehindALateAbstentionAreWaitedForWhileTheLaterStepsFit` | It has 10 voters again, beside 11 | Stricter |
 | `TestVoterThatWasGoneLastTimeGetsNoTimeThatSlowStepsNeed`, `TestCloseVoteThatFloodsCarryCountsTheirWaveAndEndsInTime` | They wait two and three periods for the result | As strict: a late one still fails |
 | The tests of a heavy voter, of a tight mesh's closers, and of regions | Their stories became helpers | The same numbers. The harder old cases are back, as expected failures of K13, RV5 and KH4c |
@@ -640,7 +640,7 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | `pruneAgain`, the schedules' `prune`, and `TestStepOfAllClocksDeletesNoTallyInForceAndForgetsNoID` | They name the slots that were shown before | As strict. The old calls relied on LO1 |
 | `TestSagThatDeepensIsAskedAboutAgainAndOneThatStaysIsNot` | Now `TestSagIsAskedAboutAgainOnlyIfItDeepensOrItsShedHasExpired` and `TestLastingSagIsOneEventUntilRepeatAfter` | As strict for the new rule. The repeat is timed to 2 s, and a pulse is not repeated |
 | `TestShedThatNoProposerHasMissedIsOrderedAgainUntilItIsFinishedOrItsSagEnds` | Now `…UntilItsSagEnds`: three repeats in a lasting sag | As strict: the count is exact, and each breaker still trips once |
-| `TestProposerWhoseOwnClockIsWrongAsksOnceInASag`, now `…WhileAShedIsInForce`, and the tests of next sags, proposals and restarts in a sag | They demand silence for up to 30 s, not a minute | Shorter, as the new rule needs: a shed lasts 30 s there |
+| `TestProposerWhoseOwnClockIsWrongAsksOnceInASag`, now `…WhileAShedIsInForce`, and the tests of next sags, proposals and restarts in a sag | They demand silence for up to 30 s, not a minute | Shorter, as the new rule needs: a shed lasts 30 s there. A model-run second reading agrees that a minute cannot come back, since a lasting sag must be shed again. But three tests looked at only 10 to 25 s of the shed's life. **They now go on to its end,** and pass |
 | Two tests of a restore that waits, and `TestSagThatReturnsAfterAnotherAuthoritysRestoreIsProposedAgain` | Their first sag ends sooner, or gets an automatic shed | As strict. What they demand afterwards is the same |
 | Three tests of switching by name beside a command that may yet show | Not done 20 s later either, and done after fresh commands | Stricter. The old ones demanded KN4 |
 | The gateway's bench, and the lab's utility | Their manifests are dated now | Easier, as KN5's fix needs: a young network waits for no recap. An old one is left to KN5's own tests |
@@ -664,7 +664,7 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The outside case of a moved dispatcher | It waits 35 s for the sag's shed to end | The same verdict. It no longer restores just after the move |
 | The outside case of the feeder that is off longest | It sleeps 30 s, where it awaited a second turn and then 14 s | The same verdict. That turn was ID16 |
 | The outside case of IO7 | It goes back to version 7, and wants version 6 refused | Stricter: it adds an opening by name and a stand-down. The old one accepted a refusal too |
-| Two tests of a moved receiver's messages | They demanded the gap of TA2, and now demand the message | Stricter |
+| Two tests of a moved receiver's messages | They demanded the gap of TA2, and now demand the message | Stricter. A model-run second reading agrees |
 | `.ci/check-actuator`, without the listing of past slots | A first start now finds its orders by other paths too, so the case that must fail is the order that a host never reports | The same safeguard is taken out. A second reader has since agreed |
 | The schedules' judge of an agent's order | A named slot changes no rank across a decision that names none, as in [LP3](bugs/LP3-refused-proposal-lets-an-older-one-be-saved-last.md) | It demands the order of arrival there, where it demanded the reverse. A second reader has since agreed |
 | `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow` | A letter counts as taken when `Send` takes it. It needed a receipt too, which a new disk now withholds | It follows every letter that it did, and more. A second reader has since agreed |
@@ -672,31 +672,34 @@ No scenario file changed, and nor did the lab's checker. No expected failure was
 | The desk's stand-in gateways, and the nights' reports of version 7 | The first say `explains`, as gateways do, and the second do not | As strict. No story or judge changed. A second reader has since agreed |
 | Three tests of the console's lists of hosts, and the desk's test of a resume | They await commas between the names, and the advice that follows a resume | As strict, and stricter. The old ones demanded [IV11](bugs/IV11-times-lists-and-advice-on-the-console.md). A second reader has since agreed |
 | `TestFlowsCrossRingsInTimeWhateverTheSeed`, the expected failure of [KL3](bugs/KL3-slow-past-droppers.md) | It has 100 flows and 14 droppers, for 40 and 8, and begins with seed 4. A change of timing had redrawn its seeds, and it found no failing one in its 10 minutes | Stricter: more flows past more droppers, with the same limit of 5 s. The passing test of rings keeps 40 and 8. A second reader has since agreed, since M2 owes these messages: links have no cap, and only flows with an honest path are judged. In seed 4 the slowest takes 1.4 s with no dropper, 7.1 s with them, and 12 s if only those 82 flows send. A heavier case fails more easily, so it will not show a fix of the lighter one |
-| `TestModbusWithPymodbusAndMbpoll` | It waits until the gateway has confirmed the last flow order, before it kills the server | Stricter, and the old one was wrong. An earlier try could have written the same value, so the kill could leave a second order missed. The kill and the counts are the same |
-| `TestMessagesHaveTheirPublishedEncoding` of calls | A call has one more byte, which marks a sounding | As strict. The bytes are those of [the reference](../spec/routing.md) |
+| `TestModbusWithPymodbusAndMbpoll` | It waits until the gateway has confirmed the last flow order, before it kills the server | Stricter, and the old one was wrong. An earlier try could have written the same value, so the kill could leave a second order missed. The kill and the counts are the same. A model-run second reading agrees |
+| `TestMessagesHaveTheirPublishedEncoding` of calls | A call has one more byte, which marks a sounding | As strict. The bytes are those of [the reference](../spec/routing.md). A model-run second reading agrees |
 | The expected failures of LG8, LN9, LN11 and LW3's first try, and `TestCloseOntoAFaultNeedsAttention` | The first four must now pass, and the last goes on to an `acknowledge` | Stricter. No story or judge was eased |
 | `TestMessagesWithRoomArriveBehindAFlooderOnThinChains`, the expected failure of [KL2](bugs/KL2-messages-refused-with-room.md) | It has two more seeds, since its five had come to pass by a change of timing. On 14 fresh seeds, 310 owed messages and 14 rounds are missed, and 199 and 20 by 8671e1ed | Stricter: it keeps every old seed, and the same judge. A second reader has since agreed, and ran it: seed 4 refuses 45 messages that M2 owes. The first failing seed ends the test, so the other six are only a reserve, and a fix must pass all seven |
 | `TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse` | It demanded that a revocation be drafted at a host that hears no neighbour, which is [WO4](bugs/WO4-revocation-passes-when-the-host-cannot-tell.md). Now that takes `--even-if-voting-stops` | Stricter: the old demand stays under that flag. A second reader has since agreed |
 | `TestRestagingKeepsTheNewestFileThatTheOldGatewayCanRun` | The old gateway is now version 7, so the key that it cannot read is `health.blind`. With `closer` the test demanded [WO2](bugs/WO2-way-back-puts-back-the-file-of-version-6.md) | As strict: a new test demands that version 6's copy is kept too. A second reader has since agreed |
 | The console's tests | They wait for the console's port before the browser opens it. One was once refused there, among full cores. They had waited only for the API, which we take for the cause | As strict: no demand changed, and a port that never opens still fails. A second reader agrees, but **the cause is not shown.** The race is real, since `serveAll` opens that port last. Yet Chromium's whole start lay between the two steps. The port also closes at each new incarnation, as after [a stall](bugs/CT9-console-tests-hang-after-a-stall.md), while the API's socket stays open. The wait does not cover that, and `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped` has no wait |
-| `TestStuckBreakerThatFillsTheLimitIsMadeUpForByGatewaysOfVersion6` | It went with version 6's count. Its successor had only today's gateways, and only a sag | **Narrower, and it is back** as `…ByGatewaysOfVersion7`, with the same numbers. Ran: it and the next two pass, and fail if the desk takes version 7 for version 6. Their stand-ins differ from today's only in lacking `explains` |
-| `TestRotationAtItsLimitGoesOnThroughAnUpgradeOfTheGateways` | Its successor moved no gateway on, and did not look at the second desk | **It had lost both demands, and is back** under its name, from version 7 |
-| `TestFeederThatVersion6CountsAndACrewHasOpenedIsNoPartOfALaterOrder` | `TestUnreleasedFeederThatACrewHasOpenedIsNoPartOfALaterOrder` has the same steps and demands, with today's gateways | As strict for those. It is back for the older ones, as `TestFeederThatVersion7Counts…` |
-| `TestFleetOfVersion6SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` | `TestFleetOfVersion7Switches…` has its whole body, from 90591010 | Stricter: the gateways also move on while all is shed, and must then restore |
-| `TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` | The same successor | As strict for the switch. It also demanded that version 5's permits be left to a crew, which is [EL5](bugs/EL5-upgrade-ends-the-permits.md), and shed once more on the new gateways. Version 7's permits must hold. No test now opens the store of a host that ran version 6 |
+| `TestStuckBreakerThatFillsTheLimitIsMadeUpForByGatewaysOfVersion6` | It went with version 6's count. Its successor had only today's gateways, and only a sag | **Narrower, and it is back** as `…ByGatewaysOfVersion7`, with the same numbers. Ran: it and the next two pass, and fail if the desk takes version 7 for version 6. Their stand-ins differ from today's only in lacking `explains`. A model-run second reading finds the same body |
+| `TestRotationAtItsLimitGoesOnThroughAnUpgradeOfTheGateways` | Its successor moved no gateway on, and did not look at the second desk | **It had lost both demands, and is back** under its name, from version 7. A model-run second reading finds the same body |
+| `TestFeederThatVersion6CountsAndACrewHasOpenedIsNoPartOfALaterOrder` | `TestUnreleasedFeederThatACrewHasOpenedIsNoPartOfALaterOrder` has the same steps and demands, with today's gateways | As strict for those. It is back for the older ones, as `TestFeederThatVersion7Counts…`. A model-run second reading finds the same body |
+| `TestFleetOfVersion6SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` | `TestFleetOfVersion7Switches…` has its whole body, from 90591010 | Stricter: the gateways also move on while all is shed, and must then restore. A model-run second reading agrees |
+| `TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` | The same successor | As strict for the switch. It also demanded that version 5's permits be left to a crew, which is [EL5](bugs/EL5-upgrade-ends-the-permits.md), and shed once more on the new gateways. Version 7's permits must hold. No test now opens the store of a host that ran version 6. A model-run second reading agrees. The product now refuses both old switches, so neither test can come back |
 | `TestGatewayWhoseClockIsHoursFastObeysAShed`, the expected failure of IG5 | It must pass, and its bench has voters that tell the time. So have the nights | It must now pass, but a second reader notes that its story has changed: with voters that tell no time, as those of version 7, the shed is still missed. The other tests of clocks keep voters that do not |
-| `TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment` | It became `TestOnlyAStepsTripWaitsForAHungDiskAndOnlyUntilThatPages`. A dispatcher's trip on a hung disk has 2.5 s in place of 0.26 s, and the disk must page | Looser in that time, which is the cost of the fix of [LW3](bugs/LW3-crash-at-a-trip-sheds-one-too-many.md). A sag's trip is judged more strictly. A second reader confirms that it is looser |
+| `TestOnlyAStepsTripWaitsForASlowDiskAndOnlyForAMoment` | It became `TestOnlyAStepsTripWaitsForAHungDiskAndOnlyUntilThatPages`. A dispatcher's trip on a hung disk has 2.5 s in place of 0.26 s, and the disk must page | Looser in that time, which is the cost of the fix of [LW3](bugs/LW3-crash-at-a-trip-sheds-one-too-many.md). A sag's trip is judged more strictly. A second reader confirms that it is looser. A model-run second reading measured 2.37 s, so the old demand is not met. On a slow disk it takes up to 5.6 s, which is the open bug [ZL1](bugs/ZL1-slow-disk-holds-up-a-dispatchers-trip.md) |
 | The schedules' judge of one agent's order | A decision that is saved by a round which had opened before its agent named an earlier slot for another keeps the rank that it had then | As strict, and the old one was wrong on 7705626: no host can put behind what has opened already. A decision that is saved by any later round is ranked as before. A second reader has since agreed |
-| `TestLivingProgramLosesAtMostOneTryToANewerOne` | A batch with no session, on a new connection that a newer one has passed, must be sent back, and is then taken on that connection | The old demand was [WR2](bugs/WR2-same-text-passes-for-a-repeat.md): the host cannot tell that batch from a dead program's. So it is stricter on order, and weaker on tries in two of its eight variants. A second reader has since agreed that the old demand was wrong. It is now named `TestLivingProgramGetsPastANewerOneOnItsConnectionOrInItsSession` |
-| The second expected failure of [PS3](bugs/PS3-message-sent-again-gets-a-gap.md) | It puts an image back, in place of a new disk | The old story gets no `queued` now, and is an ordinary test: `TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks` |
-| The tests of [UA10](bugs/UA10-late-old-host-makes-a-false-gap.md), and its expected failure | The sender's host loses its disk, where it only restarted | Harder. With its disk it now remembers the session, so they would pass whatever the old host did. The old story is an ordinary test |
+| `TestLivingProgramLosesAtMostOneTryToANewerOne` | A batch with no session, on a new connection that a newer one has passed, must be sent back, and is then taken on that connection | The old demand was [WR2](bugs/WR2-same-text-passes-for-a-repeat.md): the host cannot tell that batch from a dead program's. So it is stricter on order, and weaker on tries in two of its eight variants. A second reader has since agreed that the old demand was wrong. It is now named `TestLivingProgramGetsPastANewerOneOnItsConnectionOrInItsSession`. A model-run second reading agrees on the second refusal. The old form demands that the host take the very call that a dead program makes, so it cannot come back. The changelog says how to send again |
+| The second expected failure of [PS3](bugs/PS3-message-sent-again-gets-a-gap.md) | It puts an image back, in place of a new disk | The old story gets no `queued` now, and is an ordinary test: `TestNoMessageIsQueuedUntilEveryNeighbourHasNamedTheLivesThatADiskLacks`. A model-run second reading agrees |
+| The tests of [UA10](bugs/UA10-late-old-host-makes-a-false-gap.md), and its expected failure | The sender's host loses its disk, where it only restarted | Harder. With its disk it now remembers the session, so they would pass whatever the old host did. The old story is an ordinary test. A model-run second reading agrees |
 | The console's tests, again | `browsertest.Open` waits out a closed port for all of them, in place of the wait that most had | As strict: an HTTP error is not tried again, and the page that loads is judged as before. Only the faults of a page whose script got no answer are dropped. A second reader has since agreed |
 | The tests of earlier releases | They also open networks of d3151040 and 90591010, so a store of version 6 is opened again. The second has stored format 6, and two proposals that wait | Stricter. `incident` must still say "may lack proofs" of the five older archives. Of these two, which note whom their host heard, it must say so only in a report on that host. A second reader has since agreed |
-| `check-wide-1` and `check-wide-2` | CI has 8 cores now, and runs them only on 32, or if they are named | The same runs and checks, but no longer in every CI. They took 2,500 to 5,100 s of processor time each, within about five minutes of real time |
-| `tooltest.ExpectFailure` | Its process may take 30 minutes, for 10 | As strict: that limit only detects a hang, and the test now shares a quarter as many cores |
-| `TestMessageForAMovedReceiverWaitsOnlyForTheOldHostsAnswer` | With the old host down, the message must come within 4 s, for 7 s | Stricter. No second reader has checked this row |
-| `TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered` | In the story "a close works" the gateway reports the close as done, where it was only sent | The old demand was [WY4](bugs/WY4-close-is-called-done-too-soon.md): status 0 for a close that has not been seen to hold. `TestCloseByNameSucceedsOnlyOnceItHasHeld` demands 1 for that report. No second reader has checked this row |
-| KL2's expected failure, again | A seed with only a late round still fails it, but no longer ends it. After the fixes of messages, seed 4 missed nothing, and seed 2 had a round of 2,087 ms before any seed had missed a message | None of its seven seeds missed a message, so it has four more, and keeps those. On seeds 101 to 116, 11 miss messages and 11 have a late round, and with 53d15773 10 and 9. Such rounds are [KL1](bugs/KL1-slow-steps.md). No second reader has checked this row |
-| `check-schedules` | Seed 833 is an expected failure now, and seed 10,001 takes its place. It runs two batches | Undone: [WC6](bugs/WC6-undated-ids-are-refused-after-disks-and-handovers.md) is fixed, and it runs 1 to 10,000 again |
-| The nights' judge | A hold outlasts a crew's close (3301674). A feeder may count either way once the order has released it to a sag's shed (3301580, 3301621), or if an earlier order's has left the table and cannot be read (3300742). At dawn SCADA also closes a tie that has read open ever since an order's trip (3301554) | The old judge differed from the manual in each. The first is stricter on closes. No second reader has checked this row |
+| `check-wide-1` and `check-wide-2` | CI has 8 cores now, and runs them only on 32, or if they are named | The same runs and checks, but no longer in every CI. They took 2,500 to 5,100 s of processor time each, within about five minutes of real time. A model-run second reading calls that **looser:** on fewer than 32 cores nothing takes their place, and CI only prints that they were left out. It could not run them |
+| `tooltest.ExpectFailure` | Its process may take 30 minutes, for 10 | As strict: that limit only detects a hang, and the test now shares a quarter as many cores. A model-run second reading agrees: a process that runs out of time prints no `--- FAIL` of its own, and fails the test |
+| `TestMessageForAMovedReceiverWaitsOnlyForTheOldHostsAnswer` | With the old host down, the message must come within 4 s, for 7 s | Stricter. A model-run second reading agrees |
+| `TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered` | In the story "a close works" the gateway reports the close as done, where it was only sent | The old demand was [WY4](bugs/WY4-close-is-called-done-too-soon.md): status 0 for a close that has not been seen to hold. `TestCloseByNameSucceedsOnlyOnceItHasHeld` demands 1 for that report. A model-run second reading agrees, and saw the new test fail without the fix |
+| KL2's expected failure, again | A seed with only a late round still fails it, but no longer ends it. After the fixes of messages, seed 4 missed nothing, and seed 2 had a round of 2,087 ms before any seed had missed a message | None of its seven seeds missed a message, so it has four more, and keeps those. On seeds 101 to 116, 11 miss messages and 11 have a late round, and with 53d15773 10 and 9. Such rounds are [KL1](bugs/KL1-slow-steps.md). A model-run second reading agrees, and ran it. No seed went, and the symptom is still a missed message |
+| `check-schedules` | Seed 833 is an expected failure now, and seed 10,001 takes its place. It runs two batches | Undone: [WC6](bugs/WC6-undated-ids-are-refused-after-disks-and-handovers.md) is fixed, and it runs 1 to 10,000 again. A model-run second reading finds it so |
+| The nights' judge | A hold outlasts a crew's close (3301674). A feeder may count either way once the order has released it to a sag's shed (3301580, 3301621), or if an earlier order's has left the table and cannot be read (3300742). At dawn SCADA also closes a tie that has read open ever since an order's trip (3301554) | The old judge differed from the manual in each. The first is stricter on closes. A model-run second reading finds the hold and the feeder that has left the table in the manual, and no wider. The tie is a change of the story, and is closed as all other breakers are. **The manual did not say** that a feeder which is released to a sag's shed counts no more, and its second rule read otherwise. It ran both seeds without the excuse, and accepts it: the end is that of a sag which comes before the order. The manual now says so. The excuse is a little wide, as it does not ask whether that gateway got the shed |
+| `TestNoDisputedClockAtTheReceiversRebootEndsAMessageEarly` | Its case "it is fast, and hears no other" became an expected failure of [KW6](bugs/KW6-clocks-at-a-restart.md), in 6fc8b405 | **Looser, and it had no row.** That part of the fix was undone, since it held up live messages. A model-run second reading finds the same story and demand, and the known issue names it |
+| `.ci/check-race` | The console's tests run apart, ahead of the others | It had no row. A model-run second reading finds the same packages and limits. Fewer tests run at once, so it finds less by chance |
+| The 11 tests of 90591010 that are gone or renamed | Each has a row above | A model-run second reading listed them anew by name, and compared each with its successor. It differs from those rows only where they say so |
 | `TestHostThatPrunesSettlesTheUnusedSlotsOfARetiredAuthority` | It was an expected failure with one run of `archive`. It now has two runs, and must pass | [EL4](bugs/EL4-retirement-leaves-passed-slots-stranded.md) left the slots open for good, and the test still fails without the fix. On an archiver one run must still do. No second reader has checked this row |

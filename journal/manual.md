@@ -34,3 +34,4 @@ A second test follows every link. One alert had pointed to a heading that was go
 
 It is 23,000 words, by `cat docs/*.md | wc -w`. That leaves out the README and `docs/dev`, and no test counts it. 90591010 had 22,997, and the fixes of version 8 brought it to 23,818. The page of known bugs alone had gained 605.
 We cut repeats, and moved exact rules to `spec/`: those of disks, of `plan`'s sums, of the wait for credentials, of reports of incidents, and of converted files. The figures of older releases at 800 hosts are now only [in this journal](full-size-runs.md).
+A later pass took out 340 words that another page says too, and moved two facts to `spec/`.

@@ -157,6 +157,16 @@ func TestGatewayWhoseClockIsHoursFastObeysAShed(t *testing.T) {
 	})
 }
 
+func TestGatewayWhoseClocksDifferAsksForTheVotersTimeBeforeAnyOrder(t *testing.T) {
+	onBench(t, meterless, func(b *bench) {
+		b.tellsTime.Store(true)
+		b.offsetClocks(-time.Minute, 0)
+		if b.want(5*second, "", ""); !b.g.overruled() {
+			t.Error("it still goes by its own clock")
+		}
+	})
+}
+
 func TestGatewayObeysByTheVotersTimeWhicheverClockIsWrongAndPagesForThat(t *testing.T) {
 	for _, off := range [][2]time.Duration{{time.Hour, time.Hour}, {0, time.Hour}, {-time.Minute, 0}, {-time.Minute, -time.Minute}} {
 		onBench(t, meterless, func(b *bench) {

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -19,10 +21,31 @@ func TestGatewayThatIsStoppedWhileItsDiskHangsRunsUntilThatAnswers(t *testing.T)
 	running, stop := (&Gateway{log: slog.New(slog.DiscardHandler)}).untilTheDiskAnswers(ctx, folder)
 	defer stop()
 	terminate()
-	disk := tooltest.Must(os.OpenFile(hung, os.O_WRONLY, 0)) // It returns once the gateway waits for the file.
+	var disk *os.File
+	for disk == nil && running.Err() == nil {
+		time.Sleep(time.Millisecond)
+		disk, _ = os.OpenFile(hung, os.O_WRONLY|syscall.O_NONBLOCK, 0) // It fails until the gateway waits for the file.
+	}
 	if running.Err() != nil {
-		t.Error("it has stopped tripping")
+		t.Fatal("it has stopped tripping")
 	}
 	tooltest.Must(0, disk.Close())
 	<-running.Done()
+}
+
+func TestServedGatewayDoesNotEndWhileItsDiskHangs(t *testing.T) {
+	path := folderWith(t, meshTable)
+	g := tooltest.Must(Load(path, slog.New(slog.DiscardHandler)))
+	hung := filepath.Join(g.mesh.State, "hung.state")
+	tooltest.Must(0, errors.Join(os.MkdirAll(g.mesh.State, 0o700), syscall.Mkfifo(hung, 0o600)))
+	disk := tooltest.Must(os.OpenFile(hung, os.O_RDWR, 0)) // Whoever reads the file waits until this is closed.
+	ctx, terminate := context.WithCancel(t.Context())
+	terminate()
+	ended := make(chan error, 1)
+	go func() { ended <- g.Serve(ctx, path) }()
+	time.Sleep(300 * time.Millisecond)
+	if len(ended) > 0 {
+		t.Error("it has stopped tripping")
+	}
+	tooltest.Must(0, errors.Join(os.Remove(hung), disk.Close(), <-ended))
 }

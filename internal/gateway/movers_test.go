@@ -308,6 +308,16 @@ func TestOnlyAStepsTripWaitsForAHungDiskAndOnlyUntilThatPages(t *testing.T) {
 	})
 }
 
+func TestStepsTripWaitsForNoMoreThanTwoWritesOfASlowDisk(t *testing.T) {
+	tooltest.ExpectFailure(t, "ZL1", `want "trip=1"`)
+	onTable(t, tabled, func(b *bench) {
+		b.with(func() { b.diskDelay = second })
+		time.Sleep(5 * second)
+		b.rotate(ours)
+		b.want(2*second+second/2, "trip=1", "")
+	})
+}
+
 func TestSagsTripDoesNotWaitBehindAStepsThatWaitsForTheDisk(t *testing.T) {
 	onTable(t, dualUse, func(b *bench) {
 		b.with(func() { b.diskDelay = time.Hour })

@@ -49,7 +49,7 @@ func TestProposerWhoseMeterWasDeadThroughTheCalmAsksInTheNextSag(t *testing.T) {
 			b.sag(49.3, "30")
 			b.wantAsked(10*second, "")
 			b.restart(0) // A short gap hides no calm.
-			b.wantAsked(15*second, "")
+			b.wantAsked(validFor-10*second, "")
 			b.set("frequency", 0)
 			time.Sleep(time.Minute)
 			b.sag(49.3, "30")

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,6 +64,9 @@ func TestRealGatewaysWithWrongClocksShedByTheVotersTime(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			if u.judge(); u.trips != 1 {
 				t.Errorf("with clocks %v ahead there are %d trips\n%s", wrong, u.trips, u.yards[0].machine.logged())
+			}
+			if logged := u.yards[0].machine.logged(); strings.Contains(logged, "is dated ahead of this machine") {
+				t.Errorf("with clocks %v ahead its actuator goes by the wrong one\n%s", wrong, logged)
 			}
 		})
 	}

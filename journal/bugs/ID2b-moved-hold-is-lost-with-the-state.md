@@ -9,6 +9,8 @@ It is the rest of [ID2](ID2-hold-is-lost-with-a-change-of-authority.md), found b
 **Fix.** The new authority's desk gives a directive `inherited`, which is `open` without the trip. It does so on the closer's word, for a breaker that reads open and whose row the manifests show to have moved.
 Voters ask for the rights and the room of an `open`, so a stolen dispatcher gains nothing, and a lying gateway can mark only its own moved feeders.
 Tests: `TestHoldThatHasMovedWithItsFeederIsSavedInTheNewAuthority` and `TestInheritedHoldTripsNothingAndOutlastsALostState`. On real hosts it showed [WY3](WY3-inherited-hold-outlasts-a-close.md).
+In a model-run second reading, the first failed without the directive or without its guards on version 7 and on the move. The second failed if the board ignores it.
+Neither needed the voters' demand for rights and room. `TestInheritedHoldTakesTheRightsAndTheRoomOfAnOpening` now fails without either.
 
 **Cost.** One round for each such feeder. Version 7 does not know the directive, so none is given while such a gateway reports. After a way back, its gateways and desks pass over one that is saved, so such a feeder is closed or opened by name again first.
 
@@ -24,3 +26,6 @@ So the mark must reach the new authority while the gateway still has it, and onl
 | The desk gives `open` on the gateway's word | It would trip a breaker that a person has just closed, in a dispatcher's name |
 | `draft` refuses the move | It may be offline, and the `open` may come after it |
 | The desk takes that word for a row that has moved, and voters let a recap add such a mark | Voters of version 7 would hold every such recap, which leaves unsure gateways so. The desk must also keep the mark while most gateways lack it, and a liar's marks would fill the limit |
+
+**A model-run second reading refuses the two runs.** They differ in the old authority, whose saved `open` is in only the first. The manifests name that authority, and a host [gives an agent the outcomes](../../spec/api.md) of one that it has left.
+So a gateway with a new state could read those for its moved rows, and hold each such reserve until it has. That was not built or tried.

@@ -11,6 +11,8 @@ Found by a model-run test of the gateway, on real hosts. A later one found the m
   If a quorum agrees within 5 s, and no other authority of the gateway says otherwise, that time stands for both this machine's and its host's. It runs on by the time since the boot, until those agree with it again. `bad_clock` goes on paging. It closes nothing by itself: [WY1](WY1-voters-time-lets-an-expired-close-go.md).
 - **Tests.** `TestGatewayWhoseClockIsHoursFastObeysAShed`, `TestRealGatewaysWithWrongClocksShedByTheVotersTime`, `TestGatewayObeysByTheVotersTimeWhicheverClockIsWrongAndPagesForThat`.
   `TestOnlyAQuorumThatAgreesTellsTheTime`, `TestVotersTimeRevivesNoOrderThatHasExpired` and `TestOneAuthorityWithWrongClocksOverrulesNoGateway` guard it. With no answer it still pages: `TestGatewayWhoseClockIsHoursFastPagesForItAndForEachShed`.
+- **Without the fix,** by a model-run second reading. The three tests fail if the voters' answer is ignored. The third also fails if an order that is dated ahead starts no question, or if the host's clock still counts.
+  All passed without the question before any order, which `TestGatewayWhoseClocksDifferAsksForTheVotersTimeBeforeAnyOrder` now demands, and with the actuator on the wrong clock, which the second now forbids. **No test** fails if the gateway does not set `Config.Vouched`.
 - **Cost.** A challenge of slot 0 alone now has another answer. Such a gateway asks at once, and then after pauses that grow from 2 to 30 s, each time for a signature of every voter. One whose clocks agree asks nothing.
   To go back from a fast clock is a step back like any other, so what was off by then takes a person.
 - **Limits.** It needs a quorum of version 8 in reach, and an answer within 5 s. A gateway whose clock is out by more than an order's validity trips, and does not close. A restart strands what is shed: [WY2](WY2-restart-with-a-wrong-clock-strands-a-feeder.md).

@@ -44,4 +44,4 @@ The wide run with seed 2 in the list of open bugs (since replaced by `ExpectFail
 **On real hosts,** with a dead voter, a new disk with 1,200 pruned ids could vote on a dated id after 2.1 s. One copied 4,907 rounds in 14.6, 14.6 and 9.2 s, with its start, on cores that other work filled. So 500 a second is shown only in the simulator.
 
 **A read with no quorum** took 6 s. On a host that is not overloaded it now ends after 4.75 s, which still allows each request three tries, and a slow answer begins that wait anew. `TestReadWithNoQuorumEndsInFiveSeconds` shows it.
-On an idle simulated ring, a failed machine alone holds up no read for that long (`TestTallyIsReadInFiveSecondsJustAfterAnyMachineFails`). The slow reads on busy hosts have no cheap test: they have shown only on dozens of real hosts that were short of processor time, and there in few reads of a thousand.
+On an idle simulated ring, a failed machine alone holds up no read for that long (`TestTallyIsReadInFiveSecondsJustAfterAnyMachineFails`). On an overloaded host a read with no quorum still takes 6 s, and `TestReadWithNoQuorumEndsInFiveSecondsOnAnOverloadedHost` is expected to fail. The other slow reads have no cheap test: they have shown only on dozens of real hosts that were short of processor time, and there in few reads of a thousand.

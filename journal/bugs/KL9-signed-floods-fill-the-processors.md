@@ -36,4 +36,4 @@ The cores are still full in an attack's first two or three periods, and late rep
 
 **Tests.** `TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot` and `TestLateRepliesOnFourCoresCostNoOwedRoundAndNoSlot` were expected failures, and pass. The first has little to spare: one build in between had a round refused with seed 5.
 
-What is left has no expected failure. It has shown only with 118 simulated hosts, which is too dear for a quick test, and the seeds that lose a round change with the build.
+`TestAttackCostsSlowHostsNoRoundThatTheySaveWithoutIt` has what is left as an expected failure. Thirty hosts that are 22 times slow save every round, and beside two droppers they miss 6 of 11 owed ones.

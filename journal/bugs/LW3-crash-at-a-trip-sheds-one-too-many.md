@@ -23,6 +23,7 @@ Found by a model-run test of the fixes, on real hosts. It was the cost of the fi
   If the record is stored, the trip still in line or about to be refused, and a crew opens that feeder while the gateway is down, it counts as shed, as in [K1](K1-opening-just-after-a-trip.md). It has no permit, so the mesh never closes it.
 - **What is left.** A trip goes without its record if the write fails, or has taken 2 s. A crash just then sheds one more, and so does one that takes the state with it before any report, as in night 3300497. `TestTripIsTheOrdersAfterACrashThoughTheDiskHasFailed` is expected to fail.
 - **The two runs.** Nothing can be stored. The trip leaves and the gateway crashes, or it crashes and a crew opens the feeder. The next process finds the same, and only the first is shed load.
-  Only a gateway that refused to trip would part them. Full disks across a fleet would then stop an emergency order, which version 7 carries out. No second reader has checked this.
+  Only a gateway that refused to trip would part them. Full disks across a fleet would then stop an emergency order, which version 7 carries out.
+  A model-run second reading **refuses this as a proof.** It takes the gateway's disk for the only place for a record. Shared memory outlasts a crash of the process, and an acknowledged message to a dispatcher's host outlasts a lost state too. Neither was tried. The runs look the same only if those fail as well.
 - **Not chosen.** To store each trip when its turn on the line comes. Fifty breakers of one device would wait for fifty writes, and so would a sag's trips behind them.
 - **What failed.** The first fix stored only a first try, and waited 0.25 s at most. One refusal or a slow card, and one crash, were enough.

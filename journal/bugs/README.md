@@ -1260,7 +1260,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LN20](LN20-new-desk-does-not-give-way.md) | A desk on a new disk went on with an order after SCADA had taken over | fixed |
 | [ZN1](ZN1-restore-opens-a-crews-close-after-a-restart.md) | A restore opened a reserve that a crew had closed while its gateway was down | fixed |
 | [ZN2](ZN2-reserve-closes-twice-after-clocks-go-back.md) | A reserve was closed twice in a sag, after all clocks had gone back | fixed |
-| [ZN3](ZN3-order-trips-an-unseen-close.md) | An order tripped a feeder that a crew had closed while its gateway forgot it | fixed |
+| [ZN3](ZN3-order-trips-an-unseen-close.md) | An order tripped a feeder that a crew had closed while its gateway forgot it | partly fixed |
 | [ZN4](ZN4-old-word-of-a-returning-feeder.md) | A feeder that came back from another authority was shown as it had stood when it left | fixed |
 | [ZN5](ZN5-relief-for-a-returning-feeder.md) | A rotation relieved a feeder that had come back from another authority, and could not close | fixed |
 | [ZN6](ZN6-order-sheds-a-reserve-after-a-lost-state.md) | An order shed a reserve that a sag had closed, once its gateway had lost its state | fixed |
@@ -1336,3 +1336,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WY3](WY3-inherited-hold-outlasts-a-close.md) | An inherited hold outlasted a close from SCADA | fixed |
 | [WY4](WY4-close-is-called-done-too-soon.md) | A close by name was called done before it had been seen to hold | fixed |
 | [ZO1](ZO1-repeat-of-a-saved-id-passes-a-new-one.md) | The repeat of a saved id made a new proposal `aborted` | fixed |
+| [ZL1](ZL1-slow-disk-holds-up-a-dispatchers-trip.md) | A slow disk holds up a dispatcher's trip | open |

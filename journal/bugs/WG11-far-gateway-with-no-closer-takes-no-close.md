@@ -8,4 +8,5 @@ Found by a model-run test of the gateway and the dispatchers' commands, on real 
 - **Cause.** The time for that word goes by the agent's place in the manifest, and the gateway gave only `mesh.closer` as its name.
 - **Fix.** With no closer it gives the name that it has stored, which is also the one that a close by name must bear.
 - **Tests.** `TestGatewayWithNoCloserTellsItsActuatorsItsOwnName`, `TestSlowWordOfTheVotersCountsOnlyForAnAgentThatTheManifestPutsFarAway`.
+- **Without the fix,** by a model-run second reading. The first test fails if the gateway gives only the closer, and the second if the actuator ignores the name. **No test** fails if only a name that was stored before this start is left out.
 - **Cost.** That name is the host's word at the gateway's first start.

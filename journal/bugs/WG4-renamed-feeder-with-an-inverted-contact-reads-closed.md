@@ -8,4 +8,5 @@ Found by a model-run test of the gateway and the dispatchers' commands, on real 
 - **Cause.** The fix of [LN12](LN12-renamed-and-rewired-feeder-reads-closed.md) compared only the contact's address.
 - **Fix.** Its type and its two values count too.
 - **Test.** `TestRenamedRowWhoseContactReadsOtherwiseHasAnotherContact`.
+- **Without the fix,** by a model-run second reading. The test fails with each of the three keys taken out alone.
 - **Cost.** None.

@@ -8,4 +8,5 @@ Found by a model-run test of the gateway and the dispatchers' commands, on real 
 - **Cause.** The alarm for a meter that asks in vain went by the contact alone.
 - **Fix.** With no contact it stands unless the coil shows the trip, an operator holds the breaker open, or a shed that deep has been in force in this sag.
 - **Test.** `TestGatewayPagesWhileItsMeterAsksInVainForABreakerWithNoContact`.
+- **Without the fix,** by a model-run second reading. The test fails.
 - **Cost.** A breaker that nothing shows pages so too if it is still open from an earlier sag.

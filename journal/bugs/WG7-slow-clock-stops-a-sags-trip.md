@@ -8,3 +8,4 @@ Found by a model-run test of the gateway and the dispatchers' commands, on real 
 - **Cause.** Each shed seemed to be dated ahead, and was over by elapsed time before its date came.
 - **Fix and cost.** Those of [IG5](IG5-fast-gateway-misses-a-shed-in-silence.md): it goes by the voters' signed time.
 - **Test.** `TestRealGatewaysWithWrongClocksShedByTheVotersTime`.
+- **Without the fix,** by a model-run second reading. The test fails if the voters' answer is ignored. [IG5](IG5-fast-gateway-misses-a-shed-in-silence.md) has the parts.

@@ -8,4 +8,5 @@ Found by a model-run test of the gateway and the dispatchers' commands, on real 
 - **Cause.** The fix of [LN16](LN16-acknowledge-leaves-a-close-onto-a-fault.md) let the acknowledgement last until the contact was seen to move.
 - **Fix.** It covers only the order that the breaker had then.
 - **Test.** `TestCloseOntoAFaultNeedsAttention`.
+- **Without the fix,** by a model-run second reading. The test fails with the old comparison.
 - **Cost.** One that is given while the gateway is silent must be given again.

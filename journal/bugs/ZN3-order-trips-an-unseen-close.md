@@ -1,6 +1,8 @@
 # ZN3: an order tripped a feeder that a crew had closed while its gateway forgot it
 
-State: fixed
+State: partly fixed
+
+Known issue (wrong): A standing order can trip a feeder that a crew has closed, if its gateway lost its state or renamed it meanwhile, and the dispatcher's host restarted. Spare it, or set its lockout.
 
 Found by [the drawn nights](../switching-nights.md), in seed 3301952.
 
@@ -9,4 +11,5 @@ Found by [the drawn nights](../switching-nights.md), in seed 3301952.
 - **Fix.** The desk remembers what it has seen open during the order, with no release to come. If that then reads closed by an unknown hand, only a new order takes it.
 - **Tests.** `TestOrderLeavesAFeederThatACrewHasClosedWhileItsGatewayLostItsState` and `TestOrderLeavesARenamedFeederThatACrewHasClosedWhileItsGatewayWasDown` fail without it.
 - **Cost.** If a restore closed it, and its gateway lost its state before it could report that, the order passes it over too.
-- **Limit.** A desk that has started since never saw it open. To that desk and that gateway it is a feeder that has been closed all along, which an order must be able to shed.
+- **What is left.** A desk that has started since never saw it open. `TestOrderLeavesAFeederThatACrewHasClosedThoughItsGatewayForgetsAndItsDeskRestarts` is expected to fail. A restart of one second is enough.
+- **Not tried.** We first called that a limit, which a model-run second reading refuses. The desk could store what it has seen. Or an order could pass over a feeder whose gateway has not watched it since the order began, as only a new order must be able to shed it.

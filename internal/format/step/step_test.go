@@ -50,6 +50,22 @@ func wantRefusal(t *testing.T, err error, words string) {
 	}
 }
 
+func TestInheritedHoldTakesTheRightsAndTheRoomOfAnOpening(t *testing.T) {
+	vote := func(dispatcher string, at int, l *step.Ledger) error {
+		return table().VoteOnDirective(table().Draft(step.Directive{Do: step.Inherited, Feeders: []int{at}}, dispatcher, time.Unix(9, 0)), l, true)
+	}
+	var full step.Ledger
+	earlier := table().Draft(step.Directive{Do: step.Inherited, Feeders: []int{1}}, "junior", time.Unix(8, 0))
+	earlier.Slot = 8
+	full.AgreeTo(earlier)
+	if err := vote("junior", 0, &step.Ledger{}); err != nil {
+		t.Fatal(err)
+	}
+	wantRefusal(t, vote("chief", hospital, &step.Ledger{}), "is exempt")
+	wantRefusal(t, vote("junior", 3, &step.Ledger{}), "in none of the dispatcher's groups")
+	wantRefusal(t, vote("junior", 0, &full), "count as off already")
+}
+
 func TestNoProposerShedsWhatTheTableForbids(t *testing.T) {
 	if err := table().Vote(motion(9, 0, 0, 1, 3), &step.Ledger{}, true); err != nil {
 		t.Fatal(err)

@@ -97,23 +97,29 @@ func TestEmptySlotOfOverriddenVotersIsKnown(t *testing.T) {
 	moveAwayFromAnEmptySlot(t, true)
 }
 
-func timeReadWithout(t *testing.T, dead int) {
+func timeReadWithout(t *testing.T, dead int, overload time.Duration) {
 	w := newWorld(t, layout(5, 4))
 	slot := w.save() + 1
 	w.Run(5 * period)
 	for _, h := range w.Hosts[:dead] {
 		h.Pause()
 	}
+	w.Hosts[4].Overload = overload
 	began := w.Now()
 	if w.read(4, slot); w.Now()-began > 5*time.Second {
 		t.Errorf("the read took %v", w.Now()-began)
 	}
 }
 
-func TestReadWithAQuorumEndsInFiveSeconds(t *testing.T) { timeReadWithout(t, 1) }
+func TestReadWithAQuorumEndsInFiveSeconds(t *testing.T) { timeReadWithout(t, 1, 0) }
 
 func TestReadWithNoQuorumEndsInFiveSeconds(t *testing.T) {
-	timeReadWithout(t, 2)
+	timeReadWithout(t, 2, 0)
+}
+
+func TestReadWithNoQuorumEndsInFiveSecondsOnAnOverloadedHost(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH10", "the read took")
+	timeReadWithout(t, 2, 100*time.Millisecond)
 }
 
 func TestTallyIsReadInFiveSecondsJustAfterAnyMachineFails(t *testing.T) {

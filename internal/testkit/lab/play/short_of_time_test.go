@@ -43,3 +43,28 @@ func TestHostsTwentyFourTimesSlowerMissNoRoundAfterAStall(t *testing.T) {
 		t.Errorf("%v owed rounds were missed", missed)
 	}
 }
+
+// Each control has the same slow hosts, and no attack.
+func TestAttackCostsSlowHostsNoRoundThatTheySaveWithoutIt(t *testing.T) {
+	tooltest.Heavy(t)
+	for _, c := range []struct {
+		bug      string
+		slowdown int
+		attack   string
+	}{
+		{"KL9", 22, "event = [{at = '0s', do = 'drop-relay', count = 2, pick = 'central'}]"},
+		{"KN14", 18, "event = [{at = '0s', do = 'exhaust', count = 1}]"},
+	} {
+		for name, attack := range map[string]string{c.bug: c.attack, c.bug + "-control": ""} {
+			t.Run(name, func(t *testing.T) {
+				if t.Parallel(); attack != "" {
+					tooltest.ExpectFailure(t, c.bug, "owed rounds were missed")
+				}
+				f := figuresOf(t, fmt.Sprintf("hosts.cpu_slowdown = %d\nduration = '4s'\n%s", c.slowdown, attack))
+				if missed := f["rounds.owed_missed"]; missed > 0 {
+					t.Errorf("%v owed rounds were missed, of %v", missed, f["rounds.owed"])
+				}
+			})
+		}
+	}
+}

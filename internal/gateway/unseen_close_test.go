@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+func TestOrderLeavesAFeederThatACrewHasClosedThoughItsGatewayForgetsAndItsDeskRestarts(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "ZN3", "an order trips what a person has closed since it began")
+	onNight(t, 1, nil, func(n *night) {
+		b := n.breakers[2]
+		n.crewSwitches(b)
+		time.Sleep(5 * second)
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW), RotateS: 30}))
+		time.Sleep(5 * second)
+		n.doings.Go((&nightEvent{night: n, breaker: b, lasts: 8 * second}).loseAState)
+		time.Sleep(2 * second)
+		n.crewSwitches(b)
+		(&nightEvent{night: n, centre: n.centres[0], lasts: second}).stopACentre(func() {})
+		time.Sleep(80 * second)
+	})
+}
