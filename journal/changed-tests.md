@@ -702,4 +702,4 @@ No scenario file changed, and nor did the lab's checker. One case that had passe
 | `TestNoDisputedClockAtTheReceiversRebootEndsAMessageEarly` | Its case "it is fast, and hears no other" became an expected failure of [KW6](bugs/KW6-clocks-at-a-restart.md), in 6fc8b405 | **Looser, and it had no row.** That part of the fix was undone, since it held up live messages. A model-run second reading finds the same story and demand, and the known issue names it |
 | `.ci/check-race` | The console's tests run apart, ahead of the others | It had no row. A model-run second reading finds the same packages and limits. Fewer tests run at once, so it finds less by chance |
 | The 11 tests of 90591010 that are gone or renamed | Each has a row above | A model-run second reading listed them anew by name, and compared each with its successor. It differs from those rows only where they say so |
-| `TestHostThatPrunesSettlesTheUnusedSlotsOfARetiredAuthority` | It was an expected failure with one run of `archive`. It now has two runs, and must pass | [EL4](bugs/EL4-retirement-leaves-passed-slots-stranded.md) left the slots open for good, and the test still fails without the fix. On an archiver one run must still do. No second reader has checked this row |
+| `TestHostThatPrunesSettlesTheUnusedSlotsOfARetiredAuthority` | It was an expected failure with one run of `archive`. It now has two runs, and must pass | [EL4](bugs/EL4-retirement-leaves-passed-slots-stranded.md) left the slots open for good, and the test still fails without the fix. On an archiver one run must still do. A model-run second reading finds it **looser by one run,** and accepts that: meanwhile the list says that those slots are open, and the manual says to run again |
