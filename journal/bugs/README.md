@@ -257,6 +257,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [KT6](KT6-tests-that-were-dropped.md) | Tests of overload were deleted, and two tests were changed to avoid a real sequence | fixed |
 | [KT7](KT7-tests-that-fail-by-chance.md) | Tests failed now and then | fixed |
 | [KT8](KT8-contradictions.md) | The manual contradicted itself in 15 places, and three changes had no review | fixed |
+| [ZS1](ZS1-ci-starves-tests-on-the-real-clock.md) | CI starved tests on the real clock | fixed |
 
 ## Found while the others were being fixed
 
