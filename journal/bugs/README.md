@@ -1338,3 +1338,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WY4](WY4-close-is-called-done-too-soon.md) | A close by name was called done before it had been seen to hold | fixed |
 | [ZO1](ZO1-repeat-of-a-saved-id-passes-a-new-one.md) | The repeat of a saved id made a new proposal `aborted` | fixed |
 | [ZL1](ZL1-slow-disk-holds-up-a-dispatchers-trip.md) | A slow disk holds up a dispatcher's trip | open |
+| [ZO2](ZO2-revocation-before-an-override-frees-an-id.md) | An id was saved twice if the revocations came before the override | fixed |

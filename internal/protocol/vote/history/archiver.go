@@ -103,7 +103,7 @@ func (l *Log) findStart(later func()) {
 }
 
 func (l *Log) archivePage(span Span, later func()) {
-	l.settle(span, func(settled Spans, heardQuorum bool) {
+	l.settle(span, false, func(settled Spans, heardQuorum bool) {
 		below := settled.Skip(span.From)
 		if old := min(span.Below, l.spec().SlotAt(l.passedSince(span.From).Add(-l.step(passAfter)))); heardQuorum && old > below {
 			if unsettled := l.unsettled().With(Spans{{From: below, Below: old}}.Minus(settled)...); len(unsettled) <= maxExceptions {
@@ -139,7 +139,7 @@ func (l *Log) retryUnsettled(done func()) {
 		return
 	}
 	span := left[l.env.Rand.IntN(len(left))]
-	l.settle(Span{From: span.From, Below: min(span.Below, span.From+MaxSpan)}, func(settled Spans, _ bool) {
+	l.settle(Span{From: span.From, Below: min(span.Below, span.From+MaxSpan)}, false, func(settled Spans, _ bool) {
 		if l.setUnsettled(l.unsettled().Minus(l.archived()).Minus(settled)); len(settled) == 0 {
 			done()
 			return

@@ -287,6 +287,9 @@ func (h hearing) speakFor(term holding, test func(standing, holding) bool) bool 
 	}
 	// Voters that have left are no lost disks, so the one old disk that must be borne may be among the rest.
 	forced := tally.Overridden(h.env.Chain, tally.Slot{Authority: h.id, Term: term.Slot.Term, Number: endOfTime})
+	if term.end == 0 && !term.IsQuorum(h.survivors(term.Agreement)) { // Nothing but an override can end it.
+		forced = true
+	}
 	return !h.lossless || !forced || !h.depleted(term.Agreement) || h.outlastOldDisk(term, good)
 }
 

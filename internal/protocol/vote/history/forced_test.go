@@ -160,9 +160,18 @@ func TestReadmittedMachinesDoNotPassForTheFirstTermsFounders(t *testing.T) {
 	w.wantWhole(slot, 0, 1, 2, 3)
 }
 
-// The two that are left meet every quorum, but one of them has an old disk, and the other had missed the round.
 func TestOverrideBesideARestoredVoterFreesNoID(t *testing.T) {
 	tooltest.Slow(t)
+	overrideBesideARestoredVoter(t, false)
+}
+
+func TestOverrideThatFollowsTheRevocationsFreesNoID(t *testing.T) {
+	tooltest.Slow(t)
+	overrideBesideARestoredVoter(t, true)
+}
+
+// The two that are left meet every quorum, but one of them has an old disk, and the other had missed the round.
+func overrideBesideARestoredVoter(t *testing.T, revokedFirst bool) {
 	w := newWorld(t, layout(8, 5))
 	w.save()
 	image := w.Hosts[3].Disk.Copy()
@@ -176,10 +185,18 @@ func TestOverrideBesideARestoredVoterFreesNoID(t *testing.T) {
 	w.restart(3, image)
 	w.Hosts[4].Start()
 	w.Run(5 * period)
-	w.installAt(5, func(b *manifest.Body) {
+	replace := func(b *manifest.Body) {
 		a := &b.Authorities[0]
-		a.Voters, a.Openers, a.ForcedFrom = []manifest.AgentID{3, 4, 5, 6, 7}, []manifest.HostID{5}, w.slot()+2
+		a.Voters, a.Openers = []manifest.AgentID{3, 4, 5, 6, 7}, []manifest.HostID{5}
 		b.Drop(0, 1, 2)
+	}
+	if revokedFirst {
+		w.installAt(5, replace)
+		w.Run(10 * period)
+	}
+	w.installAt(5, func(b *manifest.Body) {
+		replace(b)
+		b.Authorities[0].ForcedFrom = w.slot() + 2
 	})
 	w.Run(time.Minute)
 	w.saveAt(5, "next")

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
@@ -107,9 +108,7 @@ func (l *Log) votersLost(slot uint64) bool {
 // depleted reports whether some of an electorate's voters have been revoked, quarantined or readmitted, and the rest are
 // too few to be each other's referees. A voter that has rotated its key keeps the old one.
 func (h *History) depleted(a tally.Agreement) bool {
-	left := membersWhere(a, func(host core.HostID) bool {
-		return h.inMesh(host) && h.env.Chain.Continues(host, a.Manifest.Hosts[host].Key)
-	})
+	left := h.survivors(a)
 	if left.Count() == len(a.Members) {
 		return false
 	}
@@ -119,4 +118,11 @@ func (h *History) depleted(a tally.Agreement) bool {
 		}
 	}
 	return left.Count() == 0
+}
+
+// survivors returns the voters that have not been revoked, quarantined or readmitted.
+func (h *History) survivors(a tally.Agreement) wire.Bits {
+	return membersWhere(a, func(host core.HostID) bool {
+		return h.inMesh(host) && h.env.Chain.Continues(host, a.Manifest.Hosts[host].Key)
+	})
 }

@@ -27,7 +27,7 @@ func (l *Log) Settled(span Span) bool {
 	if from = s.tried.Skip(from); !s.running && from < min(span.Below, end) {
 		asked := Span{From: from, Below: min(from-from%MaxSpan+MaxSpan, end)}
 		s.running = true
-		l.settle(asked, func(settled Spans, heardQuorum bool) {
+		l.settle(asked, false, func(settled Spans, heardQuorum bool) {
 			s.running, s.tried, s.settled = false, s.tried.Overstated(asked), s.settled.With(settled...).Newest()
 			if heardQuorum {
 				s.surveyed = s.surveyed.With(asked).Newest()
@@ -50,19 +50,20 @@ func (l *Log) Unsurveyed(slots Spans) Spans {
 }
 
 // Survey has a quorum show the rounds that it knows of in up to MaxSpan slots, and keeps their outcomes. It calls done later.
+// Old slots that a quorum calls unused wait only briefly for more pledges, or a dead voter would hold up each page of a day.
 func (l *Log) Survey(page Span, done func(heardQuorum bool)) {
-	l.settle(page, func(settled Spans, heardQuorum bool) {
+	l.settle(page, page.Below+MaxSpan/2 <= l.present(), func(settled Spans, heardQuorum bool) {
 		l.settler.searched = l.settler.searched.With(settled...).Newest()
 		done(heardQuorum)
 	})
 }
 
 // settle keeps the outcomes of up to MaxSpan slots, or learns from a quorum that they have none. It calls done later, with those slots.
-func (l *Log) settle(span Span, done func(settled Spans, heardQuorum bool)) {
-	l.env.WhenWarm(l.rowsIn(span, MaxSpan), func() { l.settleWarm(span, done) })
+func (l *Log) settle(span Span, unusedWillDo bool, done func(settled Spans, heardQuorum bool)) {
+	l.env.WhenWarm(l.rowsIn(span, MaxSpan), func() { l.settleWarm(span, unusedWillDo, done) })
 }
 
-func (l *Log) settleWarm(span Span, done func(settled Spans, heardQuorum bool)) {
+func (l *Log) settleWarm(span Span, unusedWillDo bool, done func(settled Spans, heardQuorum bool)) {
 	k := l.newLookup(span.From, int(span.Below-span.From))
 	k.forArchive = true
 	finish := func() {
@@ -76,5 +77,10 @@ func (l *Log) settleWarm(span Span, done func(settled Spans, heardQuorum bool)) 
 	}
 	if len(k.unknown) == 0 || k.run(finish) != nil {
 		l.env.After(0, finish)
+	} else if unusedWillDo {
+		l.env.After(hedgeAfter/2, func() {
+			k.unusedWillDo = true
+			k.proceed()
+		})
 	}
 }

@@ -93,3 +93,11 @@ func TestDaysSlotsAreReadForTheFirstRefusalOnly(t *testing.T) {
 	o.Run(500 * time.Millisecond)
 	o.wantPassed(answer)
 }
+
+func TestDeadVoterDoesNotHoldUpEachPageOfADay(t *testing.T) {
+	tooltest.Slow(t)
+	o := withOpenerThatHasNoVote(t)
+	_ = o.ask("later", false)
+	o.Hosts[4].Crash()
+	o.wantPassed(o.ask("restore", false))
+}
