@@ -12,6 +12,11 @@ It is what the fix of [IM10](IM10-moved-agents-passed-proposal-is-saved.md) leav
 
 **Expected failure.** `TestOrderOutlastsADiskThatIsLostBeforeAnyCopyHasLeft`.
 
+**With no copy, no fix is possible.** In one run a cut-off host reads "restore", loses its disk and rejoins. Its agent gives "shed", and retries "restore" without saying its age. In the other the first "restore" was never sent.
+Every host has the same disk and gets the same bytes. The first run wants `aborted`, and the second a round. To answer only once a copy is made changes nothing, since the caller gives up and goes on.
+
+**With silent keepers a fix is possible, and was not built.** The host could wait for them for good. Any one may have the only copy, so one dead keeper would then stop all undated ids of an agent that has moved, though a quorum is up.
+
 ## Fixed
 
 | Part | Cause | Fix | Test |

@@ -1330,7 +1330,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WC1](WC1-id-is-saved-again-beside-a-restored-voter.md) | After a forced handover beside a restored voter, an id was saved twice | fixed |
 | [WC3](WC3-follower-is-not-told-of-stranded-slots.md) | A follower was never told of stranded slots, which may hold tallies | fixed |
 | [WC4](WC4-lost-ids-are-free-after-pruning-and-a-move.md) | Ids of lost history were saved again after pruning and an ordinary move | fixed |
-| [WC5](WC5-cut-off-opener-misses-what-its-standby-saved.md) | An opener that was cut off acted as if it had missed no round | fixed |
+| [WC5](WC5-cut-off-opener-misses-what-its-standby-saved.md) | An opener that was cut off acted as if it had missed no round | partly fixed |
 | [WC6](WC6-undated-ids-are-refused-after-disks-and-handovers.md) | Undated ids are refused after one voter's disks change among handovers | fixed |
 | [WY1](WY1-voters-time-lets-an-expired-close-go.md) | The voters' time let an expired close go | fixed |
 | [WY2](WY2-restart-with-a-wrong-clock-strands-a-feeder.md) | A restart of a gateway whose clock is fast strands what is shed | open |

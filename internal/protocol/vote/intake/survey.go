@@ -42,15 +42,17 @@ func (q *queue) doubted(p *Proposal) *place {
 
 // firstChance returns the first slot in which it matters whether a place's id was saved.
 func (q *queue) firstChance(e *place) uint64 {
-	from, date := q.env.Manifest().Authorities[q.authority].SlotAt(time.Unix(0, int64(e.arrival))), tally.DateOf(e.id)
+	a := &q.env.Manifest().Authorities[q.authority]
+	from, date := a.SlotAt(time.Unix(0, int64(e.arrival))), tally.DateOf(e.id)
 	counted := from == 0 // Version 7 only counted arrivals.
 	if counted {
 		from = q.presentSlot()
 	}
-	if e.passed { // It may have gone to the other opener first, at any time.
-		from = 0
-	} else if counted {
+	if e.passed || counted { // A passed one may have gone to the other opener first.
 		from = cmp.Or(date, from-min(from, history.MaxSpan/2))
+	}
+	if e.passed { // A cut may have hidden any round since this host compared its history, as it started.
+		from = min(from, a.SlotAt(q.env.Wall().Add(-q.env.Now())))
 	}
 	return max(from, date, q.rounds.History.Log(q.authority).RememberedFrom())
 }

@@ -82,22 +82,31 @@ func TestRetryIsNotCalledPassedByALaterIDThatAStandbySavedAfterIt(t *testing.T) 
 	o.wantRound("first")
 }
 
-func TestDaysSlotsAreReadForTheFirstRefusalOnly(t *testing.T) {
+func TestDeadVoterDoesNotHoldUpEachPageOfALongRun(t *testing.T) {
 	tooltest.Slow(t)
 	o := withOpenerThatHasNoVote(t)
-	_ = o.ask("later", false)
-	o.wantPassed(o.ask("restore", false))
-	p, answer := queued(0, "shed"), errNoAnswer
-	p.Done = func(_ round.Opened, err error) { answer = err }
-	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Add(p) })
-	o.Run(500 * time.Millisecond)
-	o.wantPassed(answer)
-}
-
-func TestDeadVoterDoesNotHoldUpEachPageOfADay(t *testing.T) {
-	tooltest.Slow(t)
-	o := withOpenerThatHasNoVote(t)
+	o.Run(2 * time.Hour)
+	o.Hosts[3].Crash()
+	o.Hosts[3].Boot++
+	o.Hosts[3].Start()
+	o.Run(time.Minute)
 	_ = o.ask("later", false)
 	o.Hosts[4].Crash()
 	o.wantPassed(o.ask("restore", false))
+}
+
+func TestUndatedIDThatAStandbySavedInALongCutIsNotCalledPassedAfterARestart(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "WC5", "does not get the saved round")
+	o := withOpenerThatHasNoVote(t)
+	o.Partition(0)
+	o.Hosts[1].Do(func(n *node.Node) { n.Proposals.Add(queued(1, "early")) })
+	o.Run(10 * time.Minute)
+	o.Hosts[0].Do(func(n *node.Node) { n.Proposals.Reserve(queued(0, "early")) })
+	o.Heal()
+	o.Run(6 * time.Second)
+	_ = o.ask("later", false)
+	o.restartOn(o.Hosts[0].Disk)
+	o.Run(10 * time.Second)
+	o.wantRound("early")
 }
