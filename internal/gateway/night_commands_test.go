@@ -113,7 +113,8 @@ func (n *night) judgeAmount(trip bool, by nightHand) {
 func (n *night) judgeSurplus() {
 	const known, follows = 3 * second, 15 * second
 	n.surplusTrips = slices.DeleteFunc(n.surplusTrips, func(trip surplusTrip) bool {
-		if len(n.openedByOrder()) <= trip.off || n.faults > 0 || n.disturbed.After(trip.at.Add(-known)) || n.decided.After(trip.at) {
+		outdated := n.signed.After(trip.at.Add(-nightRound)) // Its step was planned by the table before.
+		if len(n.openedByOrder()) <= trip.off || outdated || n.faults > 0 || n.disturbed.After(trip.at.Add(-known)) || n.decided.After(trip.at) {
 			return true
 		}
 		if time.Since(trip.at) > follows && time.Since(n.shed) > validFor+follows {

@@ -471,7 +471,7 @@ func (e *nightEvent) rename() {
 	e.editRow(func(body *manifest.Body, row *manifest.Feeder) {
 		renamed := *row
 		renamed.Name, row.Retired, b.spared = row.Name+"x", true, false
-		b.row, body.Feeders = len(body.Feeders), append(body.Feeders, renamed)
+		b.row, body.Feeders, b.renamed = len(body.Feeders), append(body.Feeders, renamed), time.Now()
 	}, func() {}, "a table renames %v", b)
 }
 

@@ -119,7 +119,7 @@ func (n *night) sign(edit func(*manifest.Body)) {
 			b = *n.newest().Body
 		}
 		b.Hosts, b.Agents, b.Feeders = slices.Clone(b.Hosts), slices.Clone(b.Agents), slices.Clone(b.Feeders)
-		b.Number, b.Issued, n.decided = b.Number+1, n.now(), time.Now()
+		b.Number, b.Issued, n.decided, n.signed = b.Number+1, n.now(), time.Now(), time.Now()
 		edit(&b)
 		e := &nightEdition{&b, map[string]*step.Table{}}
 		for _, authority := range n.authorities {

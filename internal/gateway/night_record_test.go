@@ -22,6 +22,8 @@ type nightRecord struct {
 
 	// disturbed is when something last happened that takes time to reach a desk, and decided when a person last ordered or signed something.
 	disturbed, decided time.Time
+	// signed is when a manifest last was.
+	signed time.Time
 	// lostDesk is when a dispatcher last got a blank disk.
 	lostDesk time.Time
 	// faults counts those that are under way.
@@ -74,6 +76,7 @@ type breakerRecord struct {
 	reserved  time.Time
 	// due is since when nothing has stood in the way of its trip in a sag, and wanted since when its own meter has asked for that.
 	due, wanted time.Time
+	renamed     time.Time
 	// faulty is set while it is slow or stuck.
 	faulty bool
 }
@@ -226,7 +229,7 @@ func (b *nightBreaker) shedByOrder() bool {
 	n := b.yard.night
 	forgotten := b.yard.lostState.After(b.moved) && n.lostDesk.After(b.moved)
 	handedOver := b.claimed && !slices.Contains(n.order.named, b)
-	abandoned := b.moved.Before(n.order.began) && n.newest().Feeders[b.row].Authority != 0 && b.miswired()
+	abandoned := b.moved.Before(n.order.began) && (n.newest().Feeders[b.row].Authority != 0 || b.renamed.After(b.moved)) && b.miswired()
 	return b.open && b.by == handOrder && b.heldByName.IsZero() && b.heldByHand.IsZero() && !b.rested && !forgotten && !handedOver && !abandoned
 }
 

@@ -49,21 +49,6 @@ func TestReserveIsClosedOnceInASagThoughAllClocksGoBackToTheLastRestore(t *testi
 	})
 }
 
-func TestOrderLeavesAFeederThatACrewHasClosedWhileItsGatewayLostItsState(t *testing.T) {
-	tooltest.Slow(t)
-	onNight(t, 1, nil, func(n *night) {
-		b := n.breakers[2]
-		n.crewSwitches(b)
-		time.Sleep(5 * second)
-		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW), RotateS: 30}))
-		time.Sleep(5 * second)
-		n.doings.Go((&nightEvent{night: n, breaker: b, lasts: 8 * second}).loseAState)
-		time.Sleep(2 * second)
-		n.crewSwitches(b)
-		time.Sleep(80 * second)
-	})
-}
-
 func TestOrderPassesOverAReserveThatASagMayHaveClosed(t *testing.T) {
 	tooltest.Slow(t)
 	onNight(t, 1, nil, func(n *night) {
@@ -126,4 +111,53 @@ func TestScreenHasNoOldWordOfAFeederThatHasComeBackFromAnotherAuthority(t *testi
 func TestOrderLeavesARenamedFeederThatACrewHasClosedWhileItsGatewayWasDown(t *testing.T) {
 	tooltest.Slow(t)
 	onNight(t, 3301952, kindsNamed(t, "-old-reports"), (*night).playEvents)
+}
+
+func TestScreenNamesAShedFeederThatIsClosedOntoAFaultJustAfterItsTrip(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW)}))
+		time.Sleep(1300 * time.Millisecond)
+		(&nightEvent{night: n, breaker: n.breakers[0], pick: 2}).switchFromSCADA()
+		time.Sleep(15 * second)
+	})
+}
+
+func TestRestoreLeavesAReserveThatACrewHasClosedAfterTheSagsCloseHadFailed(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		tie := n.breakers[nightTie]
+		n.with(func() { tie.stuck = true })
+		n.setHertz(59.1)
+		time.Sleep(7 * second)
+		n.with(func() { tie.stuck = false })
+		n.crewSwitches(tie)
+		n.setHertz(calmHertz)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestOrderLeavesAFeederThatACrewHasClosedAfterItsOwnCloseMetAFault(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		b := n.breakers[0]
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(3 * nightFeederMW), RotateS: 30}))
+		time.Sleep(20 * second)
+		(&nightEvent{night: n, breaker: b, lasts: 30 * second}).faultALine()
+		n.crewSwitches(b)
+		time.Sleep(2 * time.Minute)
+	})
+}
+
+func TestFeederThatASagLeavesOffPagesThoughFastClocksHaveCostItsPermitAndItsRestore(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 4401460, kindsNamed(t, "-old-reports"), func(n *night) {
+		n.playEvents()
+		n.dawn()
+	})
+}
+
+func TestFeederThatIsOpenedByNameJustBeforeAStepIsNoPartOfTheOrder(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 4403305, kindsNamed(t, "-old-reports"), (*night).playEvents)
 }

@@ -8,9 +8,8 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-func TestOrderLeavesAFeederThatACrewHasClosedThoughItsGatewayForgetsAndItsDeskRestarts(t *testing.T) {
-	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "ZN3", "an order trips what a person has closed since it began")
+// closeUnseen has a crew close a feeder in an order while its gateway loses its state. Something may then happen to the leading desk.
+func closeUnseen(t *testing.T, then func(*nightEvent)) {
 	onNight(t, 1, nil, func(n *night) {
 		b := n.breakers[2]
 		n.crewSwitches(b)
@@ -20,7 +19,23 @@ func TestOrderLeavesAFeederThatACrewHasClosedThoughItsGatewayForgetsAndItsDeskRe
 		n.doings.Go((&nightEvent{night: n, breaker: b, lasts: 8 * second}).loseAState)
 		time.Sleep(2 * second)
 		n.crewSwitches(b)
-		(&nightEvent{night: n, centre: n.centres[0], lasts: second}).stopACentre(func() {})
+		then(&nightEvent{night: n, centre: n.centres[0], lasts: second})
 		time.Sleep(80 * second)
 	})
+}
+
+func TestOrderLeavesAFeederThatACrewHasClosedWhileItsGatewayLostItsState(t *testing.T) {
+	tooltest.Slow(t)
+	closeUnseen(t, func(*nightEvent) {})
+}
+
+func TestOrderLeavesAFeederThatACrewHasClosedThoughItsGatewayForgetsAndItsDeskRestarts(t *testing.T) {
+	tooltest.Slow(t)
+	closeUnseen(t, func(e *nightEvent) { e.stopACentre(func() {}) })
+}
+
+func TestOrderLeavesAFeederThatACrewHasClosedThoughItsGatewayAndItsDeskForget(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "ZN3", "an order trips what a person has closed since it began")
+	closeUnseen(t, func(e *nightEvent) { e.stopACentre(func() { e.with(e.blankDisk) }) })
 }

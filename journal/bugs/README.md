@@ -1268,6 +1268,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [ZG1](ZG1-substation-moves-and-a-hold-is-lost.md) | A breaker that was open by name closed once its whole substation had moved to another authority | fixed |
 | [ZG2](ZG2-ended-hold-comes-back-with-its-feeder.md) | A hold that has ended in another authority comes back with its feeder | open |
 | [ZG3](ZG3-close-exits-0-on-an-unknown-position.md) | An order by hand exited with 0 though its breaker's contact had become unknown | fixed |
+| [ZG4](ZG4-slow-outstations-jam-each-other.md) | After one lost answer, two slow DNP3 outstations on a half-duplex line jammed each other | fixed |
+| [ZN7](ZN7-calm-screen-beside-a-feeder-with-no-permit.md) | A screen had no concern for 20 s, though a shed feeder had lost its permit | fixed |
+| [ZN8](ZN8-restore-opens-a-crews-close-after-a-failed-one.md) | A restore opened a reserve that a crew had closed after the sag's close had failed | fixed |
+| [ZN9](ZN9-feeder-stays-off-in-silence-after-fast-clocks.md) | A feeder that a sag had shed stayed off with no page, after all clocks had run ahead | fixed |
+| [ZN10](ZN10-opening-by-name-counts-as-the-orders.md) | A feeder that was opened by name just before a step counted as the order's | fixed |
+| [ZN11](ZN11-relief-opens-half-a-minute-early.md) | A relief opened up to half a minute before its feeder could be released | fixed |
+| [ZK1](ZK1-report-among-missed-steps-joins-turns.md) | A dispatcher's host that had been down still booked a wrong share | fixed |
 | [WG1](WG1-rotation-relieves-a-feeder-that-cannot-close.md) | A rotation relieved a feeder whose gateway's disk or meter had failed | fixed |
 | [WG2](WG2-shed-by-hand-exits-0-beside-an-old-file.md) | A shed by hand exited with 0, though an old file left a feeder of its stage closed | fixed |
 | [WG3](WG3-gateway-with-no-row-closes-by-its-old-file.md) | A gateway that had lost its last row closed by its old file | fixed |

@@ -17,7 +17,7 @@ Found by a model-run test of the gateway and the dispatchers' commands, on real 
 
 - **Tests.** `TestOutstationThatAnswersOnlyHailsHoldsUpNoOther`, `TestOutstationThatAnswersAfterItsTimeoutSeldomHoldsUpAnother`.
 - **Without the fix,** by a model-run second reading. The first test fails without the brief poll, and the second without the pause of 30 s.
-- **Cost.** One that has answered too late is read again up to 30 s after it mends. One that is slower than 0.5 s takes a poll longer to come back from a lost answer.
+- **Cost.** One that has answered too late is read again up to 30 s after it mends. The fix also caused [ZG4](ZG4-slow-outstations-jam-each-other.md).
 - **What is left.** The tries themselves, as in [IF3](IF3-dead-unit-behind-a-slow-converter.md), and the first lost answer after each that came. `TestOutstationThatAnswersAfterItsTimeoutHoldsUpNoOther` is expected to fail.
 - **What failed.** Two or three timeouts in vain, and brief hails between the rare tries. An outstation that takes 2.5 s had a backlog by then, and was not found again in time.
 - **Not tried.** To time each late answer by its number, and wait only as long as that.

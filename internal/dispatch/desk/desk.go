@@ -46,6 +46,8 @@ type Memory struct {
 	Board *step.Board `json:"board,omitempty"`
 	// Acknowledged holds the feeders that have left the table, and need nobody any more.
 	Acknowledged map[int]bool `json:"acknowledged,omitempty"`
+	// WasOut is when each feeder was reported open, under the last order that saw it so, unless a known hand has closed it since.
+	WasOut map[int]time.Time `json:"wasOut,omitempty"`
 	// Gateways names the agents that have reported as such, whether or not the table has them.
 	Gateways map[string]bool `json:"gateways,omitempty"`
 }
@@ -70,8 +72,6 @@ type Desk struct {
 	recapped, carriedWords, outvoted time.Time
 	// inherited is when each feeder's hold from another authority was last looked into.
 	inherited map[int]time.Time
-	// wasOut is when each feeder was last reported open with no step's release to come, unless a known hand has closed it since.
-	wasOut map[int]time.Time
 
 	ledger step.Ledger
 	// recent holds the newest steps that the table allows, by rising slot.
@@ -80,10 +80,12 @@ type Desk struct {
 	// closers and twins hold, by feeder, the last report of its first gateway as its closer, and as its standby. Two processes may run as one agent.
 	closers, twins map[int]*heard
 	shares         map[int]*shares
+	// rememberedTrips stand for the steps that began the turns which the memory had under way.
+	rememberedTrips []*step.Motion
 	// carried holds the slot of the last step with a word on each feeder.
 	carried map[int]uint64
-	// newest is the slot of the last step that the table allows.
-	newest uint64
+	// newest is the slot of the last step that the table allows, and remembered that of the memory's at the start.
+	newest, remembered uint64
 	// polls are the latest steps, which every gateway should answer.
 	polls   []poll
 	started time.Time
@@ -122,6 +124,9 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 	if memory.Acknowledged == nil {
 		memory.Acknowledged = map[int]bool{}
 	}
+	if memory.WasOut == nil {
+		memory.WasOut = map[int]time.Time{}
+	}
 	if memory.Watches == nil {
 		memory.Watches = map[string]bool{}
 	}
@@ -129,11 +134,13 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 		memory.Leader, memory.Covered = memory.Standing.Proposer, memory.Standing
 	}
 	memory.Standing.Notes = step.NotesIn(memory.Standing.ID)
-	return &Desk{
+	d := &Desk{
 		Memory: memory, Table: table, Dispatchers: dispatchers, ledger: step.Ledger{Board: memory.Board}, PastRead: upgraded,
 		reports: map[string]*heard{}, told: map[string]told{}, closers: map[int]*heard{}, twins: map[int]*heard{}, shares: map[int]*shares{}, carried: map[int]uint64{}, started: now,
-		inherited: map[int]time.Time{}, wasOut: map[int]time.Time{},
+		inherited: map[int]time.Time{}, remembered: memory.Standing.Slot,
 	}
+	d.recallSteps()
+	return d
 }
 
 // InTouch notes that the voters have just answered this host.
@@ -164,6 +171,12 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 		if d.step(m.Slot) != nil {
 			d.rebook(d.step(m.Slot))
 		}
+	}
+	if len(d.recent) == keptSteps { // Their releases may be gone.
+		d.rememberedTrips = nil
+	}
+	for _, m := range d.rememberedTrips {
+		d.rebook(m)
 	}
 	d.observe(d.Table.Feeders, now)
 }
@@ -304,7 +317,7 @@ func (d *Desk) forgetFuture(now time.Time) {
 	d.ledger, d.polls, d.Standing.Round, d.Standing.Since, d.newest = step.Ledger{Board: d.Board}, nil, step.Round{}, 0, 0
 	clear(d.carried)
 	clear(d.shares)
-	d.recent, d.resumed, d.Covered = nil, poll{}, step.Motion{}
+	d.recent, d.rememberedTrips, d.resumed, d.Covered = nil, nil, poll{}, step.Motion{}
 	for at, t := range d.Turns {
 		if t.Slot, t.Changed, t.Tripped, t.Released, t.Expires = 0, 0, now, (time.Time{}), (time.Time{}); !t.Held {
 			delete(d.Turns, at)

@@ -120,11 +120,11 @@ func (d *Desk) look(at int, drill bool, began, now time.Time) *feeder {
 	if seen {
 		f.load, f.permit, f.seen, f.closer = d.load(at, s.MW), s.Permit, true, s.closer
 		f.unmoved, f.bar = s.Alarm == "missed" || s.Alarm == "held_back", d.barOf(f, s, began, now)
-		f.overruled = s.closer && (s.ClosedByAPerson(began) || s.ClosedUnseen() && d.wasOut[at].After(began))
+		f.overruled = s.closer && (s.ClosedByAPerson(began) || s.ClosedUnseen() && d.WasOut[at].After(began))
 		f.cameBack = s.Order != nil && s.Order.CameBack && s.Order.Slot != t.Dismissed
 		f.explained = s.explains
 		f.watchOnly = s.watchOnly && (t.WatchOnly || !t.isOff())
-		f.judge(s, d.stepOrder(s), drill)
+		f.judge(s, d.stepOrder(s), drill, now)
 		f.judgeRelease(s, d.stepOrder(s))
 		if b, _ := d.boardOf(d.Table.Gateways(at)[0], now); f.fit && b.Spared[at] > d.Board.Spared[at].Ended.Slot && !f.spared {
 			f.fit, f.why = false, sparedThere
@@ -205,11 +205,12 @@ func (f *feeder) judgeRelease(s sight, o *report.Order) {
 	f.again = f.unbarred && (!barred || step.NotesIn(o.ID).Withdraws)
 }
 
-func (f *feeder) judge(s sight, o *report.Order, drill bool) {
+func (f *feeder) judge(s sight, o *report.Order, drill bool, now time.Time) {
 	switch t := f.turn; {
 	case t.isOff() && t.wanted():
 		f.state = off
-		if f.stranded = !s.Permit && s.closer && s.sent.Sub(t.Off) > closeTakes; f.opened || f.stranded {
+		// A permit may come a moment after the trip, and brings a report then.
+		if f.stranded = !s.Permit && s.closer && s.sent.Sub(t.Off)+now.Sub(s.at) > closeTakes; f.opened || f.stranded {
 			f.why = f.bar
 		}
 	case t.isOff():

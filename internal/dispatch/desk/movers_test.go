@@ -207,6 +207,33 @@ func TestHostThatWasAwayForSomeTurnsHasTheSameLineAsOneThatWasNot(t *testing.T) 
 	}
 }
 
+func TestHostThatWasAwayEndsNoTurnByAReportThatComesAmongTheMissedSteps(t *testing.T) {
+	tooltest.Slow(t)
+	for away := 70 * time.Second; away < 12*time.Minute; away += 25 * time.Second {
+		w := newWorld(t, 100, tens(5)...)
+		w.order(0, 10, time.Minute)
+		w.run(150 * time.Second)
+		memory, known := stored(w.desks[1].Memory), len(w.saved)
+		w.desks[1] = nil
+		w.run(away)
+		w.desks[1] = desk.New(w.table, []string{"d1"}, memory, w.now)
+		w.desks[1].Saved(w.now, w.saved[len(w.saved)-1])
+		w.report()
+		w.desks[1].Saved(w.now, w.saved[known:]...)
+		for _, o := range w.desks[1].Ended {
+			if lasted := o.GetOn().AsTime().Sub(o.GetOff().AsTime()); lasted > 90*time.Second {
+				t.Errorf("after %v away it records an outage of %v", away, lasted)
+			}
+		}
+		w.run(5 * time.Minute)
+		for at := range w.breakers {
+			if here, there := w.desks[0].Turns[at].Earlier, w.desks[1].Turns[at].Earlier; (here - there).Abs() > 5*time.Second {
+				t.Errorf("after %v away it books %v for f%d, and not %v", away, there, at, here)
+			}
+		}
+	}
+}
+
 func TestHostWhoseClockIsSlewedTakesTheStepsThatItHadPassedOver(t *testing.T) {
 	w := newWorld(t, 100, tens(4)...)
 	w.order(0, 10, 0)

@@ -33,6 +33,21 @@ func TestRotationPilesUpNoFeedersWhoseClosesNeverLeave(t *testing.T) {
 	w.run(10*time.Minute, w.within(10, 20))
 }
 
+func TestNoReliefOpensWhileTheOrderRestsOnAFeederThatMayYetClose(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.breakers[0].unguarded = true
+	w.order(0, 20, 0)
+	w.run(2 * time.Minute)
+	w.order(0, 10, 0)
+	w.run(5 * time.Second)
+	w.order(0, 20, time.Minute)
+	w.run(20*time.Second, w.within(20, 20))
+	w.run(time.Minute)
+	if len(w.breakers[1].moves) < 2 {
+		t.Error("the rotation does not go on")
+	}
+}
+
 func TestRotationGoesOnBesideAFeederWhoseCloseNeverLeaves(t *testing.T) {
 	w := newWorld(t, 100, tens(8)...)
 	w.breakers[0].unguarded = true

@@ -31,6 +31,18 @@ func (d *Desk) step(slot uint64) *step.Motion {
 	return nil
 }
 
+// lacksMissedSteps reports whether one is still to come that lies between the memory's last and the newest.
+func (d *Desk) lacksMissedSteps() bool {
+	for slot := d.newest; slot > d.remembered; {
+		m := d.step(slot)
+		if m == nil {
+			return true
+		}
+		slot = min(m.After, slot-1)
+	}
+	return false
+}
+
 // releaseOf returns the last step that is known to have released a feeder from the turn that began in a slot, or nil.
 func (d *Desk) releaseOf(at int, tripped uint64) (release *step.Motion) {
 	from, _ := d.place(tripped + 1)

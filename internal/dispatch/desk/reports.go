@@ -281,7 +281,7 @@ func (s sight) knows(slot uint64, t *Turn) bool {
 // byAnotherHand reports whether it is known that no step has opened a breaker that reads open. Another shed earns a permit too.
 func (s sight) byAnotherHand() bool {
 	openedBy := func(hand report.Hand) bool { return s.closer && !s.Standby && s.OpenedBy(hand) }
-	return openedBy(report.BySag) || openedBy(report.ByOperator) || !s.Permit && (s.Untripped || openedBy(report.ByOther))
+	return openedBy(report.BySag) || openedBy(report.ByOperator) || openedBy(report.ByName) || !s.Permit && (s.Untripped || openedBy(report.ByOther))
 }
 
 // moved dates the breaker's last change, as far as that can be believed. This host's clock is no bound while it is plainly slow.
@@ -312,14 +312,16 @@ func (d *Desk) observe(feeders []int, now time.Time) {
 	}
 }
 
-// noteOut remembers a feeder that no step is going to close, under each of its names.
+// noteOut remembers that a feeder reads open, under each of its names.
 func (d *Desk) noteOut(at int, s sight) {
-	if s.Position == report.Open && (!d.turn(at).Held || !d.Table.Lists(at)) {
+	if s.Position == report.Open {
 		for _, row := range d.Table.Namesakes(at) {
-			d.wasOut[row] = s.at
+			if was := d.WasOut[row]; !was.After(d.Standing.Began()) || was.After(s.at) { // A date for each report would wear the disk.
+				d.WasOut[row] = s.at
+			}
 		}
-	} else if !s.ClosedUnseen() {
-		delete(d.wasOut, at)
+	} else if m := s.Mover; m == nil || m.To == report.Closed && m.By != "" { // The mover may lag the contact.
+		delete(d.WasOut, at)
 	}
 }
 
@@ -460,7 +462,7 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	if !t.Held || t.isOff() && fromBeforeTheTrip {
 		return
 	}
-	if t.isOff() && s.step > d.ledger.Newest().Slot && now.Sub(d.started).Abs() < confirmWithin { // It may have had more turns since.
+	if t.isOff() && (s.step > d.ledger.Newest().Slot || d.lacksMissedSteps()) && now.Sub(d.started).Abs() < confirmWithin { // It may have had more turns since.
 		return
 	}
 	if reopening := t.OffBy != 0 && (o.Slot < t.Slot || o.Slot == t.Slot && o.Stage != report.Done); t.isOff() {

@@ -10,6 +10,9 @@ func (p *planner) relieve(due []*feeder) moves {
 	line := where(p.rested(max(p.order.Rotation(), p.rights.Rotation)/2), func(f *feeder) bool { return f.bar == "" })
 	// A close that is awaited may fail, and leave a surplus. One that is no longer awaited, and that nobody reports on, relieves nobody.
 	awaitedKW := p.offKW(func(f *feeder) bool { return f.mayClose && f.sheds })
+	if awaitedKW > 0 && p.surplusKW() < 0 {
+		return moves{} // None could be released for its relief until it is known whether those stay off.
+	}
 	needKW := -p.surplusKW() - awaitedKW - p.offKW(func(f *feeder) bool { return f.mayOpen && !f.spared })
 	roomKW := min(p.roomKW(), p.tripsLeftKW())
 	var open []*feeder

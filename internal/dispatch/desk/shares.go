@@ -29,6 +29,18 @@ func (d *Desk) sharesOf(at int) *shares {
 	return d.shares[at]
 }
 
+// recallSteps takes from the memory what the missed steps follow. The steps from before the stop do not come again.
+func (d *Desk) recallSteps() {
+	if last := d.Standing; last.Slot > 0 {
+		d.remember(&last)
+	}
+	for at, t := range d.Turns {
+		if t.wanted() {
+			d.rememberedTrips = append(d.rememberedTrips, &step.Motion{Round: step.Round{Slot: t.Slot, Opened: t.Tripped}, Step: step.Step{Open: []int{at}}})
+		}
+	}
+}
+
 // book returns a feeder's share of the emergency, as its latest turn gives way to the next.
 func (d *Desk) book(at int, now time.Time, whole time.Duration) time.Duration {
 	t, s := d.turn(at), d.sharesOf(at)

@@ -42,6 +42,9 @@ type reading struct {
 	unanswered bool
 	vain       int
 	waited     time.Time
+	// slow is set if the last poll that was answered took so long that a hurried one would be given up in mid-answer.
+	// The next request may then destroy that answer, and be lost itself.
+	slow bool
 	// absent has when each point was last given in neither way.
 	absent map[dnp3.Point]time.Time
 }
@@ -55,7 +58,7 @@ func (s *Session) Read(ctx context.Context, points []dnp3.Point, use func([]Valu
 			return ErrSilent
 		}
 		// After a poll with no answer, only a late one shows that a whole timeout could help.
-		p.hurried = p.unclaimed.Swap(0) <= 0 && r.unanswered && shared
+		p.hurried = p.unclaimed.Swap(0) <= 0 && r.unanswered && shared && !r.slow
 		defer func() {
 			r.noteWait(err, shared && !p.hurried)
 			p.hurried = false
@@ -65,10 +68,12 @@ func (s *Session) Read(ctx context.Context, points []dnp3.Point, use func([]Valu
 				return err
 			}
 		}
+		began := time.Now()
 		values, err := p.gather(ctx, points)
 		if r.note(err); err != nil {
 			return err
 		}
+		r.slow = time.Since(began) > briefHail/2
 		use(values)
 		p.hurried = false
 		p.settle(ctx)

@@ -134,7 +134,7 @@ func (o *Output) stirred(t *Task, r Reading) bool {
 // stranded reports whether a task is gateways' shed that alone keeps load off, though its restore is overdue.
 func (o *Output) stranded(t *Task, v View) bool {
 	alone := t.Kind == Shed && !t.ByHand && !t.EndsEvent && v.Recovered && t == o.Newest() && o.Hold() == nil && o.StepHold() == nil
-	return alone && v.Now.Sub(t.End) > OverdueAfter && o.Permit != nil
+	return alone && v.Now.Sub(t.End) > OverdueAfter && (o.Permit != nil || o.Mover != nil && o.Mover.By == BySag && o.Mover.Level == Open)
 }
 
 // inLine reports whether a step's first command waits for the voters' word, or behind other commands.

@@ -84,6 +84,7 @@ func (o *Output) followMover(v View) {
 	case m == nil || m.Level != r.Level:
 		t, otherwise := o.causeOf(r.Level, v)
 		o.noteMover(t, otherwise, r.Level, v)
+		o.Mover.Doubted = o.closedForAShed() && t == o.last.task && o.last.failed // A crew may have done what the command could not.
 	default:
 		if m.read = true; o.closedForAShed() {
 			m.watch(r, o.Equipment, v)

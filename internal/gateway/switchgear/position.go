@@ -18,6 +18,8 @@ type move struct {
 	lowers bool
 	// left is when its last packet did, and ended when it was answered or given up.
 	left, ended time.Time
+	// failed is set once a reading has shown that it did not work in its time.
+	failed bool
 }
 
 // Fresh reports whether a reading is recent enough for a close to rest on it, however long the file lets it count otherwise.
@@ -39,6 +41,7 @@ func (o *Output) followMove(r Reading) {
 		return
 	}
 	if arrived := r.Level == m.to || (r.Level < m.to) == m.lowers; arrived || r.Taken.Sub(m.ended) >= o.Within {
+		o.last.failed = !arrived
 		if o.moving, o.arrival = nil, (Reading{}); arrived && !o.Level {
 			o.arrival = r
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -310,6 +311,39 @@ func TestOutstationThatIsSlowerThanABriefHailIsFoundAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// On two wires or a radio, a request during an answer destroys both.
+func TestNoRequestIsSentIntoTheAnswerOfASlowOutstationThatHasLostOne(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		r.behind[11] = rtu.NewDNP3(4)
+		r.device(10, "", "analog 4")
+		r.device(11, "", "analog 4")
+		var answering, spoil, clashes atomic.Int64
+		r.tamper(func(p *passage) {
+			if !p.isAnswer {
+				clashes.Add(answering.Load())
+			} else if len(p.Data) > 5 {
+				p.lost, p.From = true, p.line
+				frame, spoilt := p.Append(nil), spoil.Swap(0) > 0
+				answering.Add(1)
+				go func() {
+					ended := field.Sleep(t.Context(), 700*time.Millisecond)
+					if answering.Add(-1); ended && !spoilt {
+						_, _ = p.conn.Write(frame) // The driver may have hung up.
+					}
+				}()
+			}
+		})
+		r.run()
+		time.Sleep(20 * time.Second)
+		spoil.Store(1)
+		if time.Sleep(time.Minute); clashes.Load() > 0 || spoil.Load() > 0 {
+			t.Errorf("%d requests have met an answer", clashes.Load())
+		}
+		r.wantLast("10 analog 4", "60")
+		r.wantLast("11 analog 4", "60")
+	})
 }
 
 // heldUpBeside returns the share of a time for which the sound outstation goes unread for over a second, beside one that a fault has made sick.
