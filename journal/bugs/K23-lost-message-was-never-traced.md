@@ -11,3 +11,5 @@ Its seed was drawn anew before anybody traced it, so no test can show it. [K22](
 A later search did not bring it back either. 8,000 schedules from seed 57000001 broke no promise. Of 14,000 `mishaps` alone, with more moves and lost disks than usual, two did: [MV1](MV1-repeat-from-before-a-move-overtakes.md), and a false receipt under [TA2](TA2-receiver-moves-and-a-disk-is-lost.md). Both are fixed, and in neither did a message fail to arrive.
 
 [MU1](MU1-gap-is-written-before-an-undated-message.md) failed the same check, and is fixed. It may have been this bug, but nothing can show that.
+
+So did [ZM2](ZM2-restart-forgets-the-repeat-that-came-first.md), which is fixed too.

@@ -716,3 +716,25 @@ func TestMessageInAGuessedPlaceIsMarked(t *testing.T) {
 	k.pollFor(mesh, 20*time.Second)
 	k.wantMarks(t, "^~open", "^~close", "gap?", "^last")
 }
+
+// A backup brings "open" for a place that a lost row has left, and "first" only for the end of the queue.
+func TestMessageInThePlaceOfALostStreamsRowIsMarked(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mesh.Partition(a.ID)
+	postUntil(t, mesh, a, toHere(1), "first", long, mailbox.Queued)
+	postUntil(t, mesh, a, toHere(2), "open", long, mailbox.Queued)
+	backup := a.Disk.Copy()
+	restart(a, sim.NewDisk())
+	mesh.Heal()
+	postBrief(t, a, toHere(3), 1, "hello")
+	mesh.Run(5 * time.Second)
+	postSkipping(t, a, toHere(2), "close")
+	mesh.Run(5 * time.Second)
+	a.Crash()
+	loseRow(k.host, "mail-inbox-streams", 0)
+	restart(a, backup)
+	mesh.Run(5 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.wantMarks(t, "gap?", "^~open", "^~close", "gap?")
+}

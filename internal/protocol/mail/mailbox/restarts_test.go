@@ -333,3 +333,25 @@ func answerTo(t *testing.T, mesh *sim.Mesh, h *sim.Host, stream mailbox.Stream) 
 	mesh.Run(4 * time.Second)
 	return state
 }
+
+// Nothing shows that the life which first took "open" follows that of "hello". The receiver's host gets it only after the repeat.
+func TestMessageThatFirstComesAsARepeatOutlastsARestartOnceAcknowledged(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	postUntil(t, mesh, a, toHere(1), "hello", long, mailbox.Acknowledged)
+	mesh.Partition(a.ID)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Heal()
+	mesh.Run(5 * time.Second)
+	if got := statesOf(mesh, a, toHere(2), 1); got[0] != mailbox.Acknowledged {
+		t.Fatalf("the message is in state %d", got[0])
+	}
+	restart(a, nil)
+	restart(k.host, nil)
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open")
+}

@@ -217,8 +217,9 @@ func (m *Mailbox) restoreInRun(e *rows.Entry, stored run) bool {
 	s := m.in.streams[Stream(e.Stream)]
 	if s == nil {
 		s = m.restoreStream(Stream(e.Stream), rows.Had{KeepUntil: m.age(stored.Deadline) + RepeatWithin, Listed: true})
-		if e.First > 1 { // Its own row is lost, so nothing says that the numbers before this are gaps.
-			s.runs = []*inRun{{run: run{place: e.Place, first: 1, blank: e.First - 1, Expiry: expiry.At(stored.Deadline), mayRepeat: true}, missing: true}}
+		if e.First > 1 { // Its own row is lost, so nothing says that the numbers before this are gaps, nor where they stood.
+			before := run{place: e.Place, first: 1, blank: e.First - 1, Expiry: expiry.At(stored.Deadline), mayRepeat: true, afterLoss: true}
+			s.runs = []*inRun{{run: before, missing: true}}
 		}
 	}
 	r := &inRun{run: stored, stream: s, since: e.Since, key: e.Sender, missing: stored.lost, synced: !stored.lost, restored: !stored.Sure()}

@@ -17,8 +17,9 @@ func (m *Mailbox) saveRetaken(r *inRun) {
 	}
 }
 
+// writeRetaken is also for a run that is in no doubt, since that may be thanks to a later life that it came with.
 func (m *Mailbox) writeRetaken(r *inRun) {
-	if r.retakenOnDisk = r.doubtful && len(r.again) > 0; !r.retakenOnDisk {
+	if r.retakenOnDisk = len(r.again) > 0; !r.retakenOnDisk {
 		return
 	}
 	var w wire.Writer

@@ -34,7 +34,7 @@ const Orphans core.Table = "mail-outbox-orphans"
 // Witnesses names the streams of the outbox that were open when their receiver moved, and how far its old host had each.
 const Witnesses core.Table = "mail-outbox-witnesses"
 
-// Retaken has the further lives of each run of the inbox that only those put in order.
+// Retaken has the further lives of each run of the inbox, since only those may put it in order.
 const Retaken core.Table = "mail-inbox-retaken"
 
 // Tickets has the ticket of each agent's newest receiver, and the incarnation that vouches for that.
