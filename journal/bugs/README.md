@@ -572,6 +572,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WX6](WX6-two-waits-for-one-silent-host.md) | The first message for a moved receiver waited twice for its silent old host | fixed |
 | [ZP1](ZP1-paused-host-panics.md) | A host that was paused while it sent a request for history crashed | fixed |
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
+| [WX5](WX5-many-sessions-leave-no-gap.md) | Beyond 512 waiting sessions of a pair, two lost disks left no gap | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |
 | [ZR1](ZR1-doubt-outlasts-its-cause.md) | A voter that could not judge an id stayed out of its round, though it soon could | partly fixed |
 | [ZR2](ZR2-second-driver-spoils-a-slot.md) | A second driver cost a new term its first round | fixed |

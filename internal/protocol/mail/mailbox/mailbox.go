@@ -91,6 +91,7 @@ func New(env *core.Env) *Mailbox {
 		out:       outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
 		in:        inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
+	m.out.orphans = orphanage{streams: map[Stream]*orphan{}, pairs: map[pair]*siblings{}}
 	env.Idle.Watch(m.followClocks)
 	m.followTick()
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })

@@ -23,7 +23,7 @@ type outbox struct {
 	list    []*outLane // the same, in an order that does not vary
 	streams map[Stream]*outStream
 	senders map[AgentID]*sender
-	orphans []*orphan
+	orphans orphanage
 	held    room.Account
 	sweepAt time.Duration
 }
