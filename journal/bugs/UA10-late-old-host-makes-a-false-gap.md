@@ -2,13 +2,16 @@
 
 State: partly fixed
 
-Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, if its sender's disk is lost and its receiver's old host returns after most clocks have gone back.
+Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, if both hosts lose their disks or their room for its session, and its receiver's old host returns after most clocks have gone back.
 
 **The fix that needs no clock.** At a move, the sender's host marks the pair's open sessions, and keeps those beyond their time (`mailbox/witness.go`). However late the old host names one, it can say that it was confirmed.
 `TestNoClockMakesAGapOfAConsumedMessageWhileItsSendersHostHasItsDisk` failed before. It costs a small row for each, which version 7 passes over. A pair keeps 256, and none at the expense of a new session.
 
-**What is left** takes an old host that is down at the move, 256 later sessions, most clocks going back, and the loss of that witness. It goes with the sender's disk, or for room, or was never marked because that host was stopped and given the manifest by hand.
-A second reader found a fix left to try: the receiver's new host has seen the confirm, and could keep such witnesses too. The two runs below hold only once it has forgotten the session, which it need not.
+**A second witness.** A second reader saw that the receiver's new host has seen the confirm too. It now keeps the first 256 sessions of a pair that come again after the move, beyond their time and outside the cursor.
+`TestNoClockMakesAGapOfAConsumedMessageWhileItsReceiversNewHostHasItsDisk` failed before. It costs a small row for each, which version 7 passes over. Nothing new is sent.
+
+**What is left** takes an old host that is down at the move, 256 later sessions, most clocks going back, and the loss of both witnesses. Each goes with its disk, or for room. The sender's is never marked if that host was stopped and given the manifest by hand, and the receiver's ends at another move.
+No host then knows the session, and the two runs below hold. Keeping every session for ever would need a table with no bound, and two lost disks would still empty it.
 
 **The fix before that.** The downtime was only in memory, and went by the host's own clock. At a start, each unfinished stream now gets the date at which others may forget it (`mailbox/downtime.go`). That is stored, and read by the clocks of the host and its neighbours.
 `TestOldHostRemembersItsDowntimeOverAnotherRestart` and `TestOldHostWhoseClockAloneMissedItsDowntimeMakesNoGap` failed before. It costs a small row for each such stream, which version 5 passes over.

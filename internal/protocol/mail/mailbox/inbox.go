@@ -80,6 +80,8 @@ type inLane struct {
 	// since is the manifest in which its receiver last moved.
 	since uint64
 	move  move
+	// witnesses counts the streams that are kept for the sake of that move.
+	witnesses int
 	// arrival is nil until the former hosts of its receiver are asked. returned says that it has moved during this start.
 	arrival  *arrival
 	returned bool
@@ -120,6 +122,8 @@ type inStream struct {
 	lasting uint64
 	// movedOn is how far the receiver has confirmed it at another host, by that host's word.
 	movedOn uint64
+	// witnessOf is the manifest of a move after which it has come again, or 0.
+	witnessOf uint64
 	// storedElsewhere is how far that host has stored it, since the deposit came.
 	storedElsewhere uint64
 	// told is how far this channel has carried the mark, and settled how far the sender's host is done with it.
@@ -194,7 +198,9 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
 	lane, now := s.lane, m.env.Now()
-	s.keepCounterfoil(h.counterfoil)
+	if s.keepCounterfoil(h.counterfoil); r.mayRepeat && lane.since > 0 {
+		m.keepInWitness(s)
+	}
 	s.keepUntil = max(s.keepUntil, m.age(max(r.Deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
 	latest, takenSince := !m.lacksManifest(lane), h.lifetime != longLifetime && r.Deadline-h.lifetime-lifetimeUnit > lane.raisedAt
