@@ -181,22 +181,24 @@ func TestNoClockMakesAGapOfAConsumedMessageWhileItsSendersHostHasItsDisk(t *test
 
 func TestNoClockMakesAGapOfAConsumedMessageWhileItsReceiversNewHostHasItsDisk(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		mesh, b, r := consumeAndRestart(t, newDisk, 1)
-		behind := 220*time.Second - mesh.Now()
-		if c := mesh.Host("c"); restarts {
+		mesh, b, _ := consumeAndRestart(t, newDisk, 1)
+		c, behind := mesh.Host("c"), 220*time.Second-mesh.Now()
+		if restarts {
 			mesh.Run(10 * time.Second)
 			restart(c, nil)
-			c.Node.Mailbox.Limits.Kept, r = 1, read(mesh, c, here)
+			c.Node.Mailbox.Limits.Kept = 1
+			read(mesh, c, here)
 			for session := range uint64(3) {
 				postInBriefSession(t, mesh.Host("a"), toHere(session+10))
 				mesh.Run(45 * time.Second)
 			}
-			r.story = nil
 		}
 		for _, h := range mesh.Hosts {
 			h.ClockError = -behind - mesh.Now()
 		}
 		b.Start()
+		mesh.Run(5 * time.Second) // So large a step restarts the hosts.
+		r := read(mesh, c, here)
 		mesh.Run(40 * time.Second)
 		r.want(t)
 	}

@@ -146,6 +146,9 @@ type inStream struct {
 	// markedThrough is the end of the last gap that was handed over without that knowledge. A new message behind it says nothing of it.
 	markedThrough uint64
 
+	// copiesDue says that it is unsure only until its sender's host has sent some runs again.
+	copiesDue bool
+
 	listed, unsure           bool
 	copied                   bool // in the list
 	asking, lacks, unordered bool // for the next status
@@ -215,6 +218,9 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	}
 	if r.first <= s.have && !m.takeAgain(p, s, r) {
 		return false
+	}
+	if s.copiesDue {
+		m.endUnsure(s)
 	}
 	if r.last() <= s.have {
 		s.told = min(s.told, h.known.Sequence) // Its sender evidently does not know.

@@ -205,6 +205,10 @@ func (m *Mailbox) expire() {
 			m.expiry.By(max(until, now+expiryStep))
 			return
 		}
+		if m.awaitsDate(r, now) {
+			lookBy(r.stream.lane.trustAt)
+			return
+		}
 		m.expireRun(r, now)
 		if !r.isGap() {
 			lookBy(r.Deadline)
