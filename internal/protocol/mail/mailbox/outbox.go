@@ -80,6 +80,8 @@ type outLane struct {
 	// former is the host that the receiver left in the manifest formerUntil, or nil.
 	former      *peer
 	formerUntil uint64
+	// renewing says that it is about to get a new deposit.
+	renewing bool
 }
 
 type outStream struct {
@@ -535,7 +537,9 @@ func (m *Mailbox) finishRun(r *outRun) bool {
 
 func (m *Mailbox) releaseOut(r *outRun) {
 	r.stream.lane.charged.AddRuns(-r.size)
-	m.release(&r.run, &rows.Out)
+	if m.release(&r.run, &rows.Out); r.blank == 0 && r.first <= r.stream.formerHad {
+		m.renewDeposit(r.stream.lane)
+	}
 }
 
 func (m *Mailbox) expireOut(passed func(*outRun) bool) {
