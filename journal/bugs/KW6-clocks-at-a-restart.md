@@ -11,6 +11,7 @@ It now asks whenever its own clock or half of all would let the message live. A 
 **Where the clocks are all fast alike.** A second reader found that they ended a message just before its sender's host sent the copy that would have dated it. A starting host holds its restored messages for up to 3 s in any case, for that host's word.
 It now keeps those that only wall clocks have ended for as long, and waits for their copies if that host still has some (`mailbox/lapse.go`, `doubt.go`). It asks for nothing, and nothing waits beyond those 3 s.
 `TestClocksThatAreAllFastAtTheReceiversRebootEndNothingThatItsSenderCanDate` failed before, with and without a backlog.
+Our first form acknowledged an agent's repeat over such a message, which then became a gap. `TestRepeatIsNotAcknowledgedOverAGapThatARestartHasRead` caught it.
 
 **Taken back.** It also asked if no neighbour had been heard. With every clock right, an expired message then held up live ones for as long as its sender's host was down: seeds 27 and 75 of `TestAcknowledgedMessagesOutlastDrawnRestartsAndPauses`. That takes only ordinary faults, so it was the worse bug.
 `TestFastClockOfAReceiverThatHearsNoOtherEndsNoMessageEarly` is the expected failure. Untried: to give such a message up as soon as neighbours bear the clock out.

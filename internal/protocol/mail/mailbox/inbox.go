@@ -182,6 +182,8 @@ type inRun struct {
 	disputed time.Duration
 	// outvoted is for one that is missing because the clocks have ended it, though not all of them.
 	outvoted bool
+	// reprieved is for one that has been kept though they have. It is not acknowledged unless it gets more time.
+	reprieved bool
 
 	// handed is to the present reader, and handedBefore to an earlier one of this life.
 	handed, handedBefore bool
@@ -327,10 +329,10 @@ func (s *inStream) onDisk(p *peer, now time.Duration) (through uint64) {
 }
 
 // nameHeld returns the next of the synced messages that their sender's host has yet to hear of.
-func (s *inStream) nameHeld() (held []mark.Range) {
+func (s *inStream) nameHeld(now time.Duration) (held []mark.Range) {
 	for _, r := range s.runs {
 		switch n := len(held) - 1; {
-		case !r.synced || r.named, r.doubtful && !r.retakenOnDisk:
+		case !r.synced || r.named, r.doubtful && !r.retakenOnDisk, r.reprieved && r.Deadline <= now:
 		case r == s.runs[0] && s.withheld.any(): // Its sender's host takes word of the rest of a run only after that of its start.
 		case n >= 0 && held[n].Last+1 == r.first:
 			held[n].Last, r.named = r.last(), true

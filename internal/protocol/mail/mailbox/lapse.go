@@ -104,6 +104,7 @@ func (m *Mailbox) awaitsDate(r *inRun, now time.Duration) bool {
 		return false
 	}
 	lapsed, until := m.lapsed(r, now)
+	r.reprieved = r.reprieved || lapsed
 	return lapsed && until == 0
 }
 
