@@ -13,6 +13,9 @@ The first sync of a life's messages is now a vouched one. So within one run of t
 **What is left** has three forms, and `TestKnownIssuesShowOnlyWithTheirFaults` has each. In the first two a fix is left to try.
 
 - The host and every neighbour that knew its last life all get new disks (WX4, found by a second reader on real hosts). An empty answer from a neighbour that has forgotten counts as one. The host could wait for word from the receiver's host instead, but a neighbour cannot tell yet whether it has forgotten.
+  It takes two lost disks at the least, a receiver's host that is away, and a restart. The message was only `queued`, and both ends are told. Two fixes were weighed, and neither was built.
+  If a neighbour on a new disk gave no answer, nobody could ever give one. After that pair of losses no message for an absent host would be `queued` again.
+  Or the receiver's host could name its cursor's life to a sender's host whose voucher shows that no other disk has run in between. That is a new record and a new rule of order, and covers no reboot.
 - A send with no session is called `queued` without that wait, since its repeat would be another message ([WX3](WX3-failed-send-is-delivered-twice.md)). It takes a new disk beside a dead neighbour, an operator who ends the wait, and a restart. The host could refuse such a send before taking it, at the cost of all of them while the neighbour is dead.
 
 The third takes three faults: an image that is put back over a reboot, so that the host cannot notice it; the absence of all neighbours that knew its last life; and another restart before one of those is back.

@@ -38,6 +38,9 @@ With version 7's deposits, seed 4854 gave a message with no gap or mark for an e
 - Damage has taken every trace of it, and left a later one: [MV4](MV4-deposit-follows-a-later-message.md).
 - The list of waiting runs is over 2 MiB, or the old host's room for deposits is full.
 
+Each takes a move and at least one more fault, where the promise is to outlast one, and counts a move as that. No fix that costs nothing without a fault is known for the first.
+The new host gets the same packets from an honest old host that hands on its copy, and from a stolen one that makes it up. Only something that the sender's host signed before its loss could tell them apart, and that must then be signed for every message.
+
 Two designs for the first case were weighed, and neither was built. The old host could hand its copies on, marked as unproved. But a stolen former host could then put words in a sender's mouth, for every program that does not know the mark.
 Or a counterfoil could cover a hash of the payloads. That is safe and is left to try. It hashes every message on both hosts, and changes the stored rows. Eight more bytes in each run have broken two limits on cost before.
 It must cover each run's date and place too, or the old host could revive or reorder it. That is some 30 bytes on every written run, with no fault in sight, so it needs timing at full size.
