@@ -55,7 +55,8 @@ or this run went past slots that may never be closed, 2 an error.`,
 		if err != nil {
 			return inPlainWords(err)
 		}
-		if len(names) == 0 {
+		all := len(names) == 0
+		if all {
 			names = writer.Authorities()
 		}
 		behind := writer.Unindexed()
@@ -75,6 +76,16 @@ or this run went past slots that may never be closed, 2 an error.`,
 			return inPlainWords(err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "proofs and twin alarms: %d\n", alarms)
+		if all {
+			added, err := writer.Added()
+			if err != nil {
+				return inPlainWords(err)
+			}
+			for _, name := range added {
+				fmt.Fprintf(command.OutOrStdout(), "%s: it was added during this run, so run this again\n", name)
+				behind = true
+			}
+		}
 		if behind {
 			return needsAttention
 		}

@@ -1349,3 +1349,5 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [ZO1](ZO1-repeat-of-a-saved-id-passes-a-new-one.md) | The repeat of a saved id made a new proposal `aborted` | fixed |
 | [ZL1](ZL1-slow-disk-holds-up-a-dispatchers-trip.md) | A slow disk holds up a dispatcher's trip | open |
 | [ZO2](ZO2-revocation-before-an-override-frees-an-id.md) | An id was saved twice if the revocations came before the override | fixed |
+| [ZA1](ZA1-dead-host-leaves-status-for-a-second.md) | A dead host leaves `status` for a second when its neighbours come back | open |
+| [ZA2](ZA2-archive-misses-an-added-authority.md) | `archive` exited with 0 and left out an authority that was added while it ran | fixed |

@@ -40,6 +40,8 @@ type Writer struct {
 	index *qmeshv1.ArchiveIndex
 	// overrides are those of the authority that is being archived.
 	overrides overrides
+	// manifests are the host's as of the last file, which may be newer than chain.
+	manifests [][]byte
 }
 
 // Progress is how far one authority's slots were archived.
@@ -86,6 +88,20 @@ func (w *Writer) Authorities() (names []string) {
 		names = append(names, a.Name)
 	}
 	return names
+}
+
+// Added names the authorities that have come since the run began. It is for after Finish.
+func (w *Writer) Added() (names []string, err error) {
+	chain, err := manifest.NewChain(keys.Standard, w.manifests...)
+	if err != nil {
+		return nil, err
+	}
+	for id, a := range chain.Latest().Authorities {
+		if id >= len(w.chain.Latest().Authorities) {
+			names = append(names, a.Name)
+		}
+	}
+	return names, nil
 }
 
 func (w *Writer) stranded(authority string) []*qmeshv1.SlotRange {
@@ -261,7 +277,7 @@ func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) 
 	if err != nil {
 		return err
 	}
-	bundle.Manifests = exported.Msg.GetManifests()
+	bundle.Manifests, w.manifests = exported.Msg.GetManifests(), slices.Clone(exported.Msg.GetManifests())
 	if bundle.GetIndex() != nil && w.lacks(exported.Msg) { // Earlier files cannot know where their terms were to end.
 		bundle.Boundaries = exported.Msg.GetBoundaries()
 	} else if bundle.GetCovers() != nil || bundle.GetIndex() != nil {

@@ -121,6 +121,18 @@ func TestVoterThatDiedWhileAFewHostsWereCutOffIsNoSpare(t *testing.T) {
 	w.wantSpare(0)
 }
 
+func TestHostThatDiedWhileItsNeighboursWereCutOffStaysOutOfReach(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "ZA1", "the dead e is within reach")
+	w := fiveVoters(t)
+	w.Partition(w.Host("e").ID, w.Host("r").ID, w.Host("s").ID)
+	w.Run(10 * time.Second)
+	w.Host("e").Crash()
+	w.Run(15 * time.Second)
+	w.Heal()
+	w.runWithNoSpare(10*time.Second, "e")
+}
+
 // Any host may crash, start or be cut off. A voter that has been dead for 8 s must never be in a spare.
 func TestNoSpareCountsADeadVoterUnderDrawnFaults(t *testing.T) {
 	tooltest.Slow(t)
