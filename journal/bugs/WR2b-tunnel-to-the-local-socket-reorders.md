@@ -9,4 +9,6 @@ Found by a model-run check of the clients' record, on real hosts.
 - **How it shows.** A tunnel to `api.sock` holds up "open" of a program that then ends. Its successor sends "close". The receiver gets "close", and then "open".
 - **Cause.** The host takes a local caller for alive while its socket is open, and the tunnel keeps it open. The guard of [XE9](XE9-earlier-message-arrives-after-a-later-one.md) is only for TLS.
 - **Expected failure.** `TestSendThatALocalTunnelHeldUpDoesNotFollowItsSuccessors`.
-- **Not chosen yet.** To guard local connections too. A tunnel looks like one program with a pool of connections, so each such program would get refusals that version 7 never gave it.
+- **The two runs.** One local process has two connections. The newer sends "close", and then "open" comes on the older. That process is a tunnel whose first program has ended, or a living program with a pool. The host sees the same peer, bytes and times, and only a refusal would tell them apart.
+- **Tried.** To guard local connections too ([patch](../patches/guard-local-connections.patch)). The expected failure then passes. But a living program whose pool grew to eight connections had 16 of 36 sends refused, against none. That is plain use with no fault, and version 7 never refused it. So the patch is not taken.
+- **Not tried.** To guard only batches that say when they were written. That leaves plain calls, and `Close` in the library repeats nothing, so two living programs could lose a last send.
