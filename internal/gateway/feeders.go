@@ -83,6 +83,12 @@ func (g *Gateway) followTables() {
 	}
 }
 
+// isRowOf reports whether a row of any authority is a breaker's.
+func (g *Gateway) isRowOf(o *output, table *step.Table, at int) bool {
+	row := table.Feeder(at)
+	return row != nil && !row.Retired && row.Name == o.name && slices.Contains(table.Gateways(at), g.state.Agent)
+}
+
 // hasLostItsRow reports whether a breaker was written from a table, as its contact's name shows, and that no longer gives it to this gateway.
 func (g *Gateway) hasLostItsRow(o *output) bool {
 	table := g.feeders[g.mesh.Authority].table

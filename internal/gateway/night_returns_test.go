@@ -87,6 +87,7 @@ func TestHoldThatHasEndedInAnotherAuthorityDoesNotComeBackWithItsFeeder(t *testi
 		}
 		time.Sleep(20 * second)
 		tie.switchFromSCADA()
+		time.Sleep(5 * second)
 		move()
 		n.setHertz(59.1)
 		time.Sleep(10 * second)
@@ -160,4 +161,29 @@ func TestFeederThatASagLeavesOffPagesThoughFastClocksHaveCostItsPermitAndItsRest
 func TestFeederThatIsOpenedByNameJustBeforeAStepIsNoPartOfTheOrder(t *testing.T) {
 	tooltest.Slow(t)
 	onNight(t, 4403305, kindsNamed(t, "-old-reports"), (*night).playEvents)
+}
+
+func TestSagsRestoreLeavesAnOrdersFeederThatHasBeenInAnotherAuthority(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, kindsNamed(t, "south"), func(n *night) {
+		move := &nightEvent{night: n, breaker: n.breakers[0], pick: 1}
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW)}))
+		time.Sleep(5 * second)
+		n.setHertz(59.1)
+		move.changeAuthority()
+		time.Sleep(50 * second)
+		n.setHertz(calmHertz)
+		move.pick = 1
+		move.changeAuthority()
+		time.Sleep(15 * second)
+		move.pick = 1
+		move.changeAuthority()
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestOrderGivesWayToACloseInAStallThoughAllClocksHaveGoneBackInIt(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "ZN13", "an order goes on after SCADA has taken over")
+	onNight(t, 5502013, kindsNamed(t, "-old-reports"), (*night).playEvents)
 }

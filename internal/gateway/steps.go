@@ -123,6 +123,8 @@ func (g *Gateway) enterStep(s savedStep) {
 	}
 	for _, o := range g.outputs {
 		switch action := s.Action(o.feeder.at); {
+		case o.feeder.of != f && slices.ContainsFunc(s.Keep, func(at int) bool { return g.isRowOf(o, f.table, at) }):
+			given.Keeps = append(given.Keeps, o.name) // Or this step would pass for its release, should it come back.
 		case o.feeder.of != f:
 		case refusal != nil && (action == step.Trip || o.StepHold() != nil):
 			o.noteStray(&unusable{Order: given.Order, why: "the feeder table forbids the step: " + refusal.Error()})

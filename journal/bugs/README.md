@@ -1275,6 +1275,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [ZN9](ZN9-feeder-stays-off-in-silence-after-fast-clocks.md) | A feeder that a sag had shed stayed off with no page, after all clocks had run ahead | fixed |
 | [ZN10](ZN10-opening-by-name-counts-as-the-orders.md) | A feeder that was opened by name just before a step counted as the order's | fixed |
 | [ZN11](ZN11-relief-opens-half-a-minute-early.md) | A relief opened up to half a minute before its feeder could be released | fixed |
+| [ZN12](ZN12-keep-passes-for-a-release-after-a-move.md) | A sag's restore closed an order's feeder that had been in another authority | fixed |
+| [ZN13](ZN13-orders-after-all-clocks-go-back.md) | An order misjudges times after all clocks have been set back | open |
 | [ZK1](ZK1-report-among-missed-steps-joins-turns.md) | A dispatcher's host that had been down still booked a wrong share | fixed |
 | [WG1](WG1-rotation-relieves-a-feeder-that-cannot-close.md) | A rotation relieved a feeder whose gateway's disk or meter had failed | fixed |
 | [WG2](WG2-shed-by-hand-exits-0-beside-an-old-file.md) | A shed by hand exited with 0, though an old file left a feeder of its stage closed | fixed |
