@@ -181,9 +181,3 @@ func TestSagsRestoreLeavesAnOrdersFeederThatHasBeenInAnotherAuthority(t *testing
 		time.Sleep(time.Minute)
 	})
 }
-
-func TestOrderGivesWayToACloseInAStallThoughAllClocksHaveGoneBackInIt(t *testing.T) {
-	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "ZN13", "an order goes on after SCADA has taken over")
-	onNight(t, 5502013, kindsNamed(t, "-old-reports"), (*night).playEvents)
-}

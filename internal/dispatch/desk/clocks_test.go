@@ -83,3 +83,21 @@ func TestReportFromBeforeTheClocksWereSetBackAnswersNoLaterStep(t *testing.T) {
 	w.order(0, 10, 0)
 	w.run(3*time.Second, w.within(10, 10))
 }
+
+func TestOrderGivesWayToACloseInAStallThoughAllClocksHaveGoneBackInIt(t *testing.T) {
+	tooltest.ExpectFailure(t, "ZN13", "with clocks set back by 50s")
+	for _, back := range []time.Duration{0, 50 * time.Second} {
+		w := newWorld(t, 100, tens(4)...)
+		w.order(0, 10, 0)
+		w.run(2 * time.Minute)
+		w.stopped, w.now = true, w.now.Add(-back)
+		w.run(time.Minute)
+		w.byHand(0, report.Closed)
+		w.run(10 * time.Second)
+		w.stopped = false
+		w.run(time.Minute)
+		if names, _ := w.off(); names != "" {
+			t.Fatalf("with clocks set back by %v it has opened %s", back, names)
+		}
+	}
+}
