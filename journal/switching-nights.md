@@ -83,10 +83,8 @@ The test on real hosts has not been given these draws or this judge. `.ci/hunt` 
 Model-run tests and readings of the gateway left these. None has been traced or given a test.
 
 - A restore 0.4 s after a trip said "no permit", and kept that feeder off. Seen once. With 5 s between them it closed.
-- A close that waits for a hung disk is `held_back` with "a newer order may have been saved". Seen twice.
 - `qmesh close` can end on a breaker that has just opened again with the last look's reason, such as "it has not been seen to move since the command". Seen twice.
-- After a resume, a feeder with no permit went on reading "failed to close: the gateway stands down". Seen once.
-- After a start on a hung disk, the alarm says "the lock in /dev/null/hung disk cannot be taken".
+- With each fsync at 0.8 s, a dispatcher's trip can take over the 8 s after which it is called missed ([LW3](bugs/LW3-crash-at-a-trip-sheds-one-too-many.md)). Whether one more feeder then opens has not been tried.
 - By reading, `Under` does not call a moved agent silent.
 - By reading, a gateway that goes by the voters' time dates a close's order by it when it asks whether the breaker has moved since, and reckons by it how long the command may take.
 - The actuator logs "the host refuses to report results" for any end of its stream, a `data_loss` too. It then follows again and rereads the slots, so only the wording is wrong.

@@ -128,6 +128,18 @@ func (d *disk) hangs() bool {
 	return !d.began.IsZero() && time.Since(d.began) > slowSave
 }
 
+// awaitWrite returns once the write that is under way has ended, if one is.
+func (d *disk) awaitWrite() {
+	underWay := func() time.Time {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.began
+	}
+	for began := underWay(); !began.IsZero() && underWay().Equal(began); {
+		time.Sleep(gatherFor)
+	}
+}
+
 // unwritable reports whether the state's last write has failed, or hangs.
 func (d *disk) unwritable() bool {
 	hangs := d.hangs()
@@ -143,6 +155,7 @@ func (d *disk) trouble() (err error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	err = d.failures[theStart] // The others only follow from it.
 	for _, failure := range d.failures {
 		err = cmp.Or(err, failure)
 	}

@@ -7,10 +7,18 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/durable"
 )
 
-// folderWait is how long a start waits for the state's folder.
-const folderWait = 5 * time.Second
+const (
+	// folderWait is how long a start waits for the state's folder.
+	folderWait = 5 * time.Second
+	// flushFile is written and removed before a stop.
+	flushFile = "flush"
+	// theStart stands among a disk's writers for a start that it has not answered.
+	theStart = "start"
+)
 
 var errHungDisk = errors.New("the state's folder has not answered since the start")
 
@@ -40,13 +48,19 @@ func (g *Gateway) Serve(ctx context.Context, path string) error {
 	}
 	g.log.Error("the disk hangs, so the gateway only trips until it answers", "folder", folder)
 	stopgap.mesh.State = filepath.Join(os.DevNull, "hung disk") // Each use of it fails at once.
-	stopgap.disk = newDisk(stopgap.mesh.statePath())
-	stopgap.disk.note("start", errHungDisk)
+	stopgap.disk = newHungDisk(stopgap.mesh.statePath())
 	if err := stopgap.Run(hanging); err != nil || ctx.Err() != nil {
 		return err
 	}
 	g.renewStamp() // The state lacks the trips that have left meanwhile, so it must not pass for the last.
 	return g.Run(ctx)
+}
+
+func newHungDisk(path string) *disk {
+	d := newDisk(path)
+	d.replace = func([]byte) error { return errHungDisk }
+	d.note(theStart, errHungDisk)
+	return d
 }
 
 // untilTheDiskAnswers puts off a stop. A process cannot end while its disk hangs, and no other can take its place, so it goes on tripping.
@@ -59,12 +73,23 @@ func (g *Gateway) untilTheDiskAnswers(ctx context.Context, folder string) (conte
 				g.log.Error("the disk hangs, so the gateway cannot stop, and trips until it answers", "folder", folder)
 			})
 			visit(folder)
+			flush(folder)
+			g.disk.awaitWrite()
 			slow.Stop()
 			stop()
 		case <-running.Done():
 		}
 	}()
 	return running, stop
+}
+
+// flush waits for the device, as the last save will. The system's cache can answer a visit without it.
+func flush(folder string) {
+	path := filepath.Join(folder, flushFile)
+	if durable.Replace(path, []byte{0}) != nil {
+		path += ".new"
+	}
+	_ = os.Remove(path)
 }
 
 // visit reads and writes in a folder as a start does. It only shows whether that ends: the start reports the errors.

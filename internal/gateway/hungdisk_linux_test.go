@@ -18,7 +18,7 @@ func TestGatewayThatIsStoppedWhileItsDiskHangsRunsUntilThatAnswers(t *testing.T)
 	hung := filepath.Join(folder, stateFile)
 	tooltest.Must(0, syscall.Mkfifo(hung, 0o600))
 	ctx, terminate := context.WithCancel(t.Context())
-	running, stop := (&Gateway{log: slog.New(slog.DiscardHandler)}).untilTheDiskAnswers(ctx, folder)
+	running, stop := (&Gateway{log: slog.New(slog.DiscardHandler), disk: newDisk(hung)}).untilTheDiskAnswers(ctx, folder)
 	defer stop()
 	terminate()
 	var disk *os.File
@@ -48,4 +48,22 @@ func TestServedGatewayDoesNotEndWhileItsDiskHangs(t *testing.T) {
 		t.Error("it has stopped tripping")
 	}
 	tooltest.Must(0, errors.Join(os.Remove(hung), disk.Close(), <-ended))
+}
+
+func TestGatewayStopsOnlyOnceADurableWriteHasEnded(t *testing.T) {
+	folder := t.TempDir()
+	hung := filepath.Join(folder, flushFile+".new")
+	tooltest.Must(0, syscall.Mkfifo(hung, 0o600))
+	ctx, terminate := context.WithCancel(t.Context())
+	running, stop := (&Gateway{log: slog.New(slog.DiscardHandler), disk: newDisk(hung)}).untilTheDiskAnswers(ctx, folder)
+	defer stop()
+	terminate()
+	select {
+	case <-running.Done():
+		t.Fatal("it has stopped tripping")
+	case <-time.After(300 * time.Millisecond):
+	}
+	disk := tooltest.Must(os.OpenFile(hung, os.O_RDWR, 0))
+	<-running.Done()
+	tooltest.Must(0, disk.Close())
 }

@@ -172,7 +172,9 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 		}
 	}
 	if a.Closes {
-		if err := a.disk.sync(ctx); err != nil {
+		a.locked(func() { a.o.recording = true })
+		err := a.disk.sync(ctx)
+		if a.locked(func() { a.o.recording = false }); err != nil {
 			return field.NotSent(fmt.Errorf("a close must be on record first: %w", err))
 		}
 		if err := a.refresh(ctx, wait); err != nil {

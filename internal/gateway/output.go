@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
+
+// lastingFault is how long a gateway's fault must last before a closed breaker is called unclosable for it.
+const lastingFault = 10 * time.Second
 
 // output is a breaker or a level: the core that decides for it, and its wiring.
 type output struct {
@@ -45,6 +49,10 @@ type output struct {
 	// attempt is the command that is under way, and abort ends it.
 	attempt *switchgear.Command
 	abort   context.CancelFunc
+	// recording is set while that is a close, and waits for the disk.
+	recording bool
+	// faulty is since when unclosable has found a fault of the gateway's, or zero.
+	faulty time.Time
 	// busyUntil is when its keeper must be back.
 	busyUntil time.Time
 	// unjudged and stray are saved orders for it that cannot be verified, and that do not match the file. Each may be nil.
@@ -141,6 +149,15 @@ func (o *output) reading() (r switchgear.Reading) {
 	return o.pretended.over(r)
 }
 
+// Alarm adds to the core's what only the keeper knows. It needs the gateway's lock.
+func (o *output) Alarm(v switchgear.View) switchgear.Alarm {
+	alarm := o.Output.Alarm(v)
+	if o.recording && alarm.Kind == heldBack && alarm.Task == o.attempt.Task {
+		alarm.Why = "a close must be on record first, and the gateway's disk has not answered"
+	}
+	return alarm
+}
+
 // view needs the gateway's lock.
 func (g *Gateway) view(o *output) switchgear.View {
 	v := switchgear.View{Clocks: g.clocks(), Position: o.reading(), Standby: o.standby, Since: o.since, Nameless: g.mesh.Closer != "" && g.state.Agent == ""}
@@ -156,12 +173,17 @@ func (g *Gateway) view(o *output) switchgear.View {
 
 // unclosable says why an order that began at some date could not close a breaker, whatever the grid does, or returns "". It needs the gateway's lock.
 func (g *Gateway) unclosable(o *output, began time.Time) string {
-	if why := o.Unclosable(began, g.view(o)); why != "" {
-		return why
+	fault := g.faultThatBarsCloses(o)
+	if o.faulty = cmp.Or(o.faulty, time.Now()); fault == "" {
+		o.faulty = time.Time{}
 	}
-	if o.reading().Level != switchgear.Open {
-		return ""
+	if o.reading().Level != switchgear.Open && time.Since(o.faulty) < lastingFault {
+		fault = "" // A moment's doubt must not shed another in its place.
 	}
+	return cmp.Or(o.Unclosable(began, g.view(o)), fault)
+}
+
+func (g *Gateway) faultThatBarsCloses(o *output) string {
 	_, unread := readSag(g.sagQuestions(o.subject))
 	switch fault, health := o.fault(), g.shown.Load(); {
 	case fault != nil:

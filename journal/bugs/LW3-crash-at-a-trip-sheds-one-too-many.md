@@ -19,6 +19,11 @@ Found by a model-run test of the fixes, on real hosts. It was the cost of the fi
   | --- | --: | --: | --: | --: | --: |
   | The trip leaves after | 0.2 s | 0.3 s | 0.8 s | 4 s | 4 s |
 
+  Those are single runs, and no bound. Over eight starting moments, the longest were 4.9 s for writes of 1 s, and 5.7 s for 1.9 s.
+  On real hosts a write is two fsyncs. With each at 0.8 s, the trip left 2.3 s, 7 s and once 10 s after the order.
+  A first try that waits past its round's first second needs the voters' word. So it is withdrawn, its record is undone, and the next try is stored anew.
+  With a write already under way that makes four. To keep the record while the voters answer would save two, and give a crew's opening longer to pass under it. That was not tried.
+
 - **Limit.** A disk and a breaker cannot change in one step, so some pair of runs always looks the same after a crash.
   If the record is stored, the trip still in line or about to be refused, and a crew opens that feeder while the gateway is down, it counts as shed, as in [K1](K1-opening-just-after-a-trip.md). It has no permit, so the mesh never closes it.
 - **What is left.** A trip goes without its record if the write fails, or has taken 2 s. A crash just then sheds one more, and so does one that takes the state with it before any report, as in night 3300497. `TestTripIsTheOrdersAfterACrashThoughTheDiskHasFailed` is expected to fail.

@@ -1288,6 +1288,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WG8](WG8-acknowledge-hides-the-next-close-onto-a-fault.md) | An acknowledgement hid the next close onto a fault | fixed |
 | [WG9](WG9-close-onto-a-fault-exits-0.md) | `qmesh close` exited with 0 after protection had opened the breaker again | fixed |
 | [WG10](WG10-stop-on-a-hung-disk-ends-all-trips.md) | A stop on a hung disk ended all tripping, and not the process | fixed |
+| [ZG5](ZG5-rotation-trips-a-feeder-that-cannot-close.md) | A rotation tripped a feeder whose gateway had long been unable to close | fixed |
+| [ZG6](ZG6-stop-during-a-hung-fsync-ends-all-trips.md) | A stop during a hung fsync ended all tripping, and not the process | fixed |
+| [ZF24](ZF24-stand-down-is-blamed-after-the-resume.md) | A feeder said that its gateway stood down after the resume | fixed |
+| [ZF25](ZF25-hung-disk-is-called-a-lock.md) | A disk that hung at the start was reported as a lock in /dev/null | fixed |
+| [ZF26](ZF26-close-on-a-hung-disk-blames-the-voters.md) | A close that waited for a hung disk blamed the voters | fixed |
 | [WG11](WG11-far-gateway-with-no-closer-takes-no-close.md) | A distant gateway whose file named no closer took no close by name | fixed |
 | [LO1](LO1-prune-deleted-what-a-restored-archive-lacked.md) | `prune` deleted what a restored archive lacked | fixed |
 | [LO2](LO2-replaced-keys-vouched-for-an-archive.md) | Replaced keys vouched for an archive that lacked tallies | fixed |

@@ -122,7 +122,7 @@ type Breaker struct {
 	OtherShed bool `json:"otherShed,omitempty"`
 	// Untripped is set if the gateway knows that no step's trip has left since the breaker last read closed.
 	Untripped bool `json:"untripped,omitempty"`
-	// CannotClose is why a new order could not close it now, a sag aside. While it is closed, that is only what its file or a directive says.
+	// CannotClose is why a new order could not close it now, a sag aside. While it is closed, that is only what its file or a directive says, or a lasting fault.
 	CannotClose string `json:"cannotClose,omitempty"`
 	// NeedsNewOrder is why the standing order could not, if a new one could.
 	NeedsNewOrder string `json:"needsNewOrder,omitempty"`

@@ -31,7 +31,7 @@ func (h Halt) Stop(lock *Lock, o *Output, t *Task, v View) {
 			lock.Halted = stoppedTrip
 		}
 	case h.By != "":
-		lock.Halted = "the gateway stands down, as ordered by " + h.By
+		lock.Halted = "a stand-down by " + h.By + " has stopped it. After a resume, it takes a new order by hand" // A task keeps this past the resume.
 	case o.rootOf(t).Before(h.Resumed):
 		lock.Halted = haltedOrder
 	default:
