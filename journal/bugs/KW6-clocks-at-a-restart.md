@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Sending messages): After a reboot among wrong clocks, a message comes late marked `may_be_late`, or ends early if no other host that is in reach can date it. Put a time in each command.
+Known issue (Sending messages): After a reboot among wrong clocks, a message comes late marked `may_be_late`, or ends early if no other host can date it in time. Put a time in each command.
 
 **The fix of early ends at the receiver's host.** It asked the sender's host only if the clocks were evenly split. So one clock that was under a minute fast made a gap of an `acknowledged` message whose sender's host knew better.
 It now asks whenever its own clock or half of all would let the message live. A sender's host that has not rebooted gives the deadline outright, where it could only shorten it.
@@ -52,3 +52,6 @@ With one neighbour it may not send or deliver its own copy. That ends the messag
 **Tried.** A receiver's host whose own clock calls a message expired asked the sender's host for it again, as at an even split ([the patch](../patches/own-clock-ends-a-message.patch)). Slow neighbours then made nothing late.
 But one fast clock then withheld an acknowledged message whose sender's host had lost it, and three tests failed. A sender's host that is in reach settles the matter without that rule.
 `TestSendersHostSettlesADisputeOfClocksAndIsNotNeededForIt` has both runs. With no such host they look the same, and the marked delivery is the smaller harm.
+
+**A model-run second reading, at the end of version 8.** The two runs hold, and each case needs a reboot and a wrong clock. They do not cover a sender's host that is in reach, but whose copy takes over 3 s. That host could date the message, so the limit is a choice of waiting time.
+The known issue had left that case out. For a fast clock with no neighbour, the untried fix above stands.

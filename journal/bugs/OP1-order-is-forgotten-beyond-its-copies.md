@@ -35,3 +35,6 @@ A first build scanned a list of the traces, and took 2 ms for each id on a busy 
 **Not chosen** for the case of no copy: to place an unknown id by its date. It says nothing of ids with none, or of two in one slot, and after each reboot it would refuse a shed that was dated early and given late.
 
 Schedule 7705626 broke the same check, but its decisions were saved in the order given. The judge had put back a decision whose second try already had the round that saved it. See [changed tests](../changed-tests.md).
+
+**A model-run second reading, at the end of version 8.** The two runs hold for a retry that does not say its age. One lost disk within 100 ms is enough for them, so this is within the faults that are promised.
+They do not cover the other cases. A keeper's full table could leave a trace, as the host's own does. A convicted host's copies could count for refusals alone, which risks false refusals and no wrong order. Neither was tried.

@@ -52,3 +52,5 @@ The check is unchanged, so it still reports such schedules.
 **Two runs, for what is left.** A host starts on a disk whose one life took "open" and met nobody. Its neighbours name another life, which sent "close". Either the disk came after that life, or it came before and has been put back. "open" is owed in the first run, and out of order in the second. Only a host that refused all messages after each start, until it had met a neighbour, would avoid that. It could then not even serve two of its own agents while cut off.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
+
+**A model-run second reading, at the end of version 8.** The two runs hold for the third form. The first two are not impossible, as this page says, and take at least three faults. In all of them the message was only `queued`, order holds and both ends are told.

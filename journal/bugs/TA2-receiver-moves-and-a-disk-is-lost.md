@@ -74,3 +74,6 @@ By reading, no gap comes in these cases:
 - The sender's host is back on a backup that has only the start of a session that its agent numbers, with a message of it confirmed. To believe a former host there would let a stolen one end a session that is in use. This one has been shown: [TA9](TA9-receiver-moves-and-a-backup-is-restored.md).
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
+
+**A model-run second reading, at the end of version 8.** The count holds: each case that is left needs a move and another fault. But the two need not be close. After a lost disk the message stays on one disk until it is finished, for up to a day.
+Only the handing on of unsigned copies is shown to be impossible. The hash in the counterfoil is a fix that is left to try. The promise of no silent loss has no count of faults, and the cases with no gap keep it only by `after_start`.

@@ -38,3 +38,6 @@ Its expected failure became `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSays
 **Two runs.** The old host names a session that nobody else knows. Either the sender's disk was lost a moment ago and the gap is owed, or the message was consumed and forgotten, and the clocks have since gone back. Neighbours' clocks would only narrow that to [KW6](KW6-clocks-at-a-restart.md), and a backup gives [TM1](TM1-simulated-crash-takes-back-old-writes.md) with any clock.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
+
+**A model-run second reading, at the end of version 8.** The two runs hold once no host knows the session. But no disk need be lost for that: each witness keeps 256 sessions of a pair, so more open ones at the move leave some with none.
+A time on version 7 can end both too, since that sweeps such sessions like any other. The false gap still needs the absent old host and most clocks going back, and it is marked.

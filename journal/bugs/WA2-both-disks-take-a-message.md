@@ -52,3 +52,6 @@ Found by model-run checks of clients' records, on real hosts, in runs that wiped
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
 
 Of five further seeds of `post` on disks that fail, 5715 shows it too: both hosts were wiped within 0.2 s.
+
+**A model-run second reading, at the end of version 8.** It could not break the loss: any number of copies goes with as many disks. It tried two agents of one host, in the simulator. Their message stays `queued`, so one disk is not enough.
+The silence is not excused by the count, since that promise has none. `after_start` comes after every restart too, and only with a next message. A counterfoil on a third host would narrow it, so it is costly and not impossible.

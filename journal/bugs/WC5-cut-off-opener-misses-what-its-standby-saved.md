@@ -28,3 +28,5 @@ The first fix read only 256 slots back for those. And a reading that began for a
 | To hold up the whole queue, for a deadline at most | Other agents waited for nothing, and after that deadline the agent's last proposal passed all the others |
 | To wait for all pledges on each old page | One dead voter of four made each refusal take 132 s. It now takes 6 s: `TestDeadVoterDoesNotHoldUpEachPageOfALongRun` |
 | To read the whole day, whenever the host had started | It left no gap. But with short periods each start made a refusal outlast its caller, and the test of an upgrade from version 7 failed |
+
+**A model-run second reading, at the end of version 8.** Nothing here is impossible, or beyond a promise: a cut and a restart are ordinary faults. A switch of releases is such a restart, and so is a large step of the clock. The stored mark is a fix that is left to try.

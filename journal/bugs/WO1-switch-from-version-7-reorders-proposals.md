@@ -14,3 +14,6 @@ Found by a model-run test of the upgrade, on real hosts.
 - **What is left.** A program that does not say its age, or whose host restarts once more between the later round and its retry. The expected failure of [OP1](OP1-order-is-forgotten-beyond-its-copies.md) shows the same: a retry that looks new.
 - **The two runs.** Version 7 reads A and then B, or B and then A, and drops both places as it leaves. In both runs the retries come as B, A, with no age. The new release has the same disk and the same calls, so any order that it picks is wrong in one run. It can only refuse one of the two.
 - **Not built.** To open only one of an agent's unknown ids just after the switch. That would refuse new ones too, and a host cannot tell a start after version 7 from one after a move by hand.
+
+**A model-run second reading, at the end of version 8.** The two runs rule out saving both in the right order. They do not rule out keeping the promise, which allows `aborted` for the second. So a fix is possible, at the cost of false refusals just after the switch.
+It would miss a retry that comes after those have ended. The bug needs no fault, only an older program and the switch.

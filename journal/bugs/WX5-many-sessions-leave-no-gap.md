@@ -10,3 +10,4 @@ Found by a second reader of [WA2](WA2-both-disks-take-a-message.md), on real hos
 - **Test.** `TestThousandsOfSessionsEachLeaveAGapAheadOfTheNextMessage` has 513 sessions, and all 9,216 that a pair may have. It takes the place of the expected failure, which had 512 gaps of 513.
 - **Cost.** Up to about 25 MB of memory after a lost disk. Nothing new is sent, and the rows are the same. With no later message behind them, a pair's gaps come 512 at a time, as the receiver confirms.
 - **Not needed.** A limit on counterfoils in flight was built, for a host that is paused and then gets them all at once. Pauses of 5 to 15 s lost none without it.
+- **Two leads, from a model-run second reading.** Neither was run. A channel's questions about orphans are dropped beyond 256 KiB, which takes several full pairs, so one could outlive its confirm and become a marked gap. And version 7 reads all these rows after a way back. It scans them for each run, and tells only 256 KiB of them ahead of it.
