@@ -46,7 +46,7 @@ type Memory struct {
 	Board *step.Board `json:"board,omitempty"`
 	// Acknowledged holds the feeders that have left the table, and need nobody any more.
 	Acknowledged map[int]bool `json:"acknowledged,omitempty"`
-	// WasOut is when each feeder was reported open, under the last order that saw it so, unless a known hand has closed it since.
+	// WasOut is when each feeder was reported open, under the last order that saw it so, unless an order has closed it since.
 	WasOut map[int]time.Time `json:"wasOut,omitempty"`
 	// Gateways names the agents that have reported as such, whether or not the table has them.
 	Gateways map[string]bool `json:"gateways,omitempty"`

@@ -320,7 +320,7 @@ func (d *Desk) noteOut(at int, s sight) {
 				d.WasOut[row] = s.at
 			}
 		}
-	} else if m := s.Mover; m == nil || m.To == report.Closed && m.By != "" { // The mover may lag the contact.
+	} else if m := s.Mover; !s.explains || m != nil && m.To == report.Closed && m.By != "" && !s.ClosedByAPerson(time.Time{}) { // The mover may lag the contact.
 		delete(d.WasOut, at)
 	}
 }

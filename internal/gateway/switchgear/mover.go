@@ -101,6 +101,8 @@ func (o *Output) causeOf(level float64, v View) (_ *Task, otherwise Hand) {
 		return o.command, UnknownHand
 	case unshown && v.Now.Sub(o.last.ended) < BlindFor:
 		return o.last.task, UnknownHand
+	case unshown && o.last.task.Step && o.last.lowers && !o.last.failed: // This is the first reading since its close.
+		return o.last.task, UnknownHand
 	case before == nil || !before.read:
 		return o.causeBeforeTheStart(level)
 	}
