@@ -711,7 +711,7 @@ No scenario file changed, and nor did the lab's checker. One case that had passe
 | The expected failures of ER5, WC5 and WC6, and WA2's of 513 sessions | They must pass | They had no row. A model-run second reading finds them stricter. ER5's also verifies its report. WC5's is the same story, and a harder one is expected to fail. Seed 833 is among those that once failed. WA2's has the same 15 s, and also runs with 9,216 sessions |
 | `TestDaysSlotsAreReadForTheFirstRefusalOnly` and `TestDeadVoterDoesNotHoldUpEachPageOfADay` | The first is gone. The second is `…OfALongRun`, with two hours of slots | They had no row, and came with a first fix of WC5 that read a whole day. A model-run second reading finds that **looser:** no test now shows that a second refusal reads no page again |
 | `TestGatewayThatIsStoppedWhileItsDiskHangsRunsUntilThatAnswers` | It polls for the gateway's read, where it blocked | It had no row. A model-run second reading finds the same demand. A gateway that ends early now fails it, where it hung |
-| `.ci/check-race`, again | The test of an agent's share runs alone, on all threads. The rest take turns, fewer at once, at a higher priority and with no `vet` | It had no row. A model-run second reading finds the same tests and limits, and the skipped name is only in the package that runs it. It is **easier** for that test, which no longer runs on one thread under the detector. The cause is [in the journal](bugs/ZS1-ci-starves-tests-on-the-real-clock.md) |
+| `.ci/check-race`, again | The test of an agent's share runs alone, on all threads. The rest take turns, fewer at once, at a higher priority and with no `vet` | It had no row. A model-run second reading finds the same tests and limits, and the skipped name is only in the package that runs it. It is **easier** for that test, which no longer runs on one thread under the detector. The cause is [in the journal](bugs/ZS17-ci-starves-tests-on-the-real-clock.md) |
 | `.ci/check-slow` and `.ci/run` | Half as many packages run at once. Steps have other priorities and bookings | They had no row. A model-run second reading finds the same steps, tests and limits. The four newly listed steps ran before too. The load is lighter, so they find less by chance |
 | `.ci/check-planted` | Twice as many hunts run at once, with no debugging data. Its tests may take 30 or 60 minutes, for 10 | It had no row. A model-run second reading finds it as strict: a bug counts as caught only by a `--- FAIL`, which a timeout does not print. Seeds and counts are the same |
 | The expected failure of [ZN13](bugs/ZN13-orders-after-all-clocks-go-back.md) | A story of the desk alone takes the place of night 5502013 | It had no row. A model-run second reading finds the same demand, and now a control. It is narrower, since it has no real gateways |

@@ -12,7 +12,7 @@ Processor time on these 8 cores, in seconds: `check-long` 3,922, `check-actuator
 
 **What failed.** The console's tests run real hosts on the real clock. Beside the rest of `check-race` they were starved, and their rounds failed. They now come first for a processor, and run half as many at once as there are cores.
 
-That was half a cure: the rest went to a niceness of 19, and some of it has real hosts too. One such test [failed on another machine](bugs/ZS1-ci-starves-tests-on-the-real-clock.md).
+That was half a cure: the rest went to a niceness of 19, and some of it has real hosts too. One such test [failed on another machine](bugs/ZS17-ci-starves-tests-on-the-real-clock.md).
 So we listed the tests on the real clock, and what runs beside each.
 
 | On the real clock | Before | Now |

@@ -257,7 +257,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [KT6](KT6-tests-that-were-dropped.md) | Tests of overload were deleted, and two tests were changed to avoid a real sequence | fixed |
 | [KT7](KT7-tests-that-fail-by-chance.md) | Tests failed now and then | fixed |
 | [KT8](KT8-contradictions.md) | The manual contradicted itself in 15 places, and three changes had no review | fixed |
-| [ZS1](ZS1-ci-starves-tests-on-the-real-clock.md) | CI starved tests on the real clock | fixed |
+| [ZS17](ZS17-ci-starves-tests-on-the-real-clock.md) | CI starved tests on the real clock | fixed |
 
 ## Found while the others were being fixed
 
@@ -1323,8 +1323,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [LW5](LW5-sound-close-is-called-a-trip.md) | A sound close was called a trip by protection | fixed |
 | [MV2](MV2-gap-vouches-for-an-old-message.md) | "open" followed "close" after a receiver had moved away and back | fixed |
 | [MV4](MV4-deposit-follows-a-later-message.md) | After damage, a deposit put a message behind a later one | fixed |
-| [ZM1](ZM1-place-of-a-lost-row-has-no-mark.md) | A message in the place of a lost row passed an earlier one, with no gap or mark | fixed |
-| [ZM2](ZM2-restart-forgets-the-repeat-that-came-first.md) | A restart of the receiver's host made a gap of an acknowledged repeat | fixed |
+| [ZM7](ZM7-place-of-a-lost-row-has-no-mark.md) | A message in the place of a lost row passed an earlier one, with no gap or mark | fixed |
+| [ZM8](ZM8-restart-forgets-the-repeat-that-came-first.md) | A restart of the receiver's host made a gap of an acknowledged repeat | fixed |
 | [MV5](MV5-deposit-passes-a-skipped-message.md) | A deposited message passed a skipped one, with no mark | fixed |
 | [MV3](MV3-message-asked-for-again-goes-last.md) | A message that had lost its place came behind a later one | fixed |
 | [OP1](OP1-order-is-forgotten-beyond-its-copies.md) | The order of proposals is forgotten where no copy of it is left | partly fixed |

@@ -1,4 +1,4 @@
-# ZM1: a message in the place of a lost row passed an earlier one, with no gap or mark
+# ZM7: a message in the place of a lost row passed an earlier one, with no gap or mark
 
 State: fixed
 

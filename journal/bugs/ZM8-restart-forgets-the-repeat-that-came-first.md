@@ -1,4 +1,4 @@
-# ZM2: a restart of the receiver's host made a gap of an acknowledged repeat
+# ZM8: a restart of the receiver's host made a gap of an acknowledged repeat
 
 State: fixed
 

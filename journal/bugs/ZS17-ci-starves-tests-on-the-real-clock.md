@@ -1,4 +1,4 @@
-# ZS1: CI starved tests on the real clock
+# ZS17: CI starved tests on the real clock
 
 State: fixed
 
