@@ -1360,3 +1360,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [ZO2](ZO2-revocation-before-an-override-frees-an-id.md) | An id was saved twice if the revocations came before the override | fixed |
 | [ZA1](ZA1-dead-host-leaves-status-for-a-second.md) | A dead host leaves `status` for a second when its neighbours come back | open |
 | [ZA2](ZA2-archive-misses-an-added-authority.md) | `archive` exited with 0 and left out an authority that was added while it ran | fixed |
+| [ZQ1](ZQ1-readmitted-quorum-calls-a-saved-slot-empty.md) | A readmitted quorum called a saved slot empty | fixed |

@@ -239,9 +239,10 @@ func (l *Log) report(s survey) *Report {
 	synced, doubtful := l.pledges.synced, l.pledges.unnoted
 	archived, caughtUp := l.archived(), l.rounds != nil && !l.CatchingUp()
 	running := l.spec().SlotAt(l.env.Wall().Add(-l.deadline()))
+	stranger := l.replacesLostQuorum()
 	for i := range s.Count {
 		switch slot := s.From + uint64(i); {
-		case archived.Has(slot) || !l.knows(slot) || report.Used.Has(i):
+		case stranger || archived.Has(slot) || !l.knows(slot) || report.Used.Has(i):
 		case synced.pledged.Has(slot) && (!doubtful.Has(slot) || synced.renounced.Has(slot)):
 			report.Pledged.Add(i)
 		case caughtUp && slot < running:
