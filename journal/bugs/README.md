@@ -1361,3 +1361,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [ZA1](ZA1-dead-host-leaves-status-for-a-second.md) | A dead host leaves `status` for a second when its neighbours come back | open |
 | [ZA2](ZA2-archive-misses-an-added-authority.md) | `archive` exited with 0 and left out an authority that was added while it ran | fixed |
 | [ZQ1](ZQ1-readmitted-quorum-calls-a-saved-slot-empty.md) | A readmitted quorum called a saved slot empty | fixed |
+| [ZQ2](ZQ2-passed-id-gets-no-answer-after-a-handover.md) | After a handover, a passed id never got `aborted` | fixed |

@@ -49,10 +49,16 @@ func (l *Log) Unsurveyed(slots Spans) Spans {
 	return slots.Within(Span{From: l.floor(), Below: endOfTime}).Minus(l.settler.surveyed).Minus(l.settler.searched)
 }
 
+// InheritedBelow returns where the terms end of which this host has compared all outcomes.
+func (l *Log) InheritedBelow() uint64 { return l.debt.wholeBelow }
+
 // Survey has a quorum show the rounds that it knows of in up to MaxSpan slots, and keeps their outcomes. It calls done later.
 // Old slots that a quorum calls unused wait only briefly for more pledges, or a dead voter would hold up each page of a day.
 func (l *Log) Survey(page Span, done func(heardQuorum bool)) {
 	l.settle(page, page.Below+MaxSpan/2 <= l.present(), func(settled Spans, heardQuorum bool) {
+		if heardQuorum { // The earlier voters may never answer again.
+			settled = settled.With(Spans{page}.Within(Span{Below: l.InheritedBelow()})...)
+		}
 		l.settler.searched = l.settler.searched.With(settled...).Newest()
 		done(heardQuorum)
 	})

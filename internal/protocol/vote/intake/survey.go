@@ -42,7 +42,7 @@ func (q *queue) doubted(p *Proposal) *place {
 
 // firstChance returns the first slot in which it matters whether a place's id was saved.
 func (q *queue) firstChance(e *place) uint64 {
-	a := &q.env.Manifest().Authorities[q.authority]
+	a, log := &q.env.Manifest().Authorities[q.authority], q.rounds.History.Log(q.authority)
 	from, date := a.SlotAt(time.Unix(0, int64(e.arrival))), tally.DateOf(e.id)
 	counted := from == 0 // Version 7 only counted arrivals.
 	if counted {
@@ -51,10 +51,10 @@ func (q *queue) firstChance(e *place) uint64 {
 	if e.passed || counted { // A passed one may have gone to the other opener first.
 		from = cmp.Or(date, from-min(from, history.MaxSpan/2))
 	}
-	if e.passed { // A cut may have hidden any round since this host compared its history, as it started.
-		from = min(from, a.SlotAt(q.env.Wall().Add(-q.env.Now())))
+	if e.passed { // A cut may have hidden any round since this host compared its history, as it started or at a handover.
+		from = min(from, max(a.SlotAt(q.env.Wall().Add(-q.env.Now())), log.InheritedBelow()))
 	}
-	return max(from, date, q.rounds.History.Log(q.authority).RememberedFrom())
+	return max(from, date, log.RememberedFrom())
 }
 
 // awaitSurvey returns nil once a proposal may be answered.
