@@ -82,6 +82,9 @@ The test on real hosts has not been given these draws or this judge. `.ci/hunt` 
 
 Model-run tests and readings of the gateway left these. None has been traced or given a test.
 
+- With RTUs that were busy for 3.5 s, 24 MW went off for an order of 12. The command said so. Seen once.
+- For about 15 s after a full restore, `qmesh open` was refused with "24 MW count as off already". Seen once.
+- By reading, a desk that restarts forgets that a feeder has been in another authority, as in ZN5. A standby's word can end its record of ZN3.
 - A restore 0.4 s after a trip said "no permit", and kept that feeder off. Seen once. With 5 s between them it closed.
 - `qmesh close` can end on a breaker that has just opened again with the last look's reason, such as "it has not been seen to move since the command". Seen twice.
 - With each fsync at 0.8 s, a dispatcher's trip can take over the 8 s after which it is called missed ([LW3](bugs/LW3-crash-at-a-trip-sheds-one-too-many.md)). Whether one more feeder then opens has not been tried.
