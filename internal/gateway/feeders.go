@@ -106,7 +106,7 @@ func (g *Gateway) rewiredUnderANewName(o *output) (why string) {
 		for _, at := range f.table.Of(g.state.Agent) {
 			name := f.table.Feeder(at).Name
 			switch may, trip, contact := f.table.MayReplace(o.name, at); {
-			case contact:
+			case contact && g.readsContactOf(o, f.table, at):
 				kept = true
 			case trip:
 				return fmt.Sprintf("the position of %q, which has its trip", name)
@@ -119,6 +119,12 @@ func (g *Gateway) rewiredUnderANewName(o *output) (why string) {
 		return ""
 	}
 	return why
+}
+
+// readsContactOf reports whether the file has a row's position for a breaker. It may be older than the row that this one has replaced.
+func (g *Gateway) readsContactOf(o *output, table *step.Table, at int) bool {
+	wanted := table.Equipment(g.state.Agent, []int{at}).Points[table.Feeder(at).Name+"/position"]
+	return o.position != nil && differingKeys(g.tablesOf("point")[o.position.name], wanted) == ""
 }
 
 // matchFeeder joins a row to its breaker, and returns how they differ.

@@ -117,6 +117,20 @@ func TestShedFeederThatIsRenamedAndRewiredIsNotTakenForClosed(t *testing.T) {
 	})
 }
 
+func TestShedFeederThatIsRewiredAndThenRenamedIsNotTakenForClosed(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW)}))
+		time.Sleep(10 * second)
+		b := n.breakers[0]
+		(&nightEvent{night: n, breaker: b, pick: 2}).rewire()
+		(&nightEvent{night: n, breaker: b, pick: 1}).rename()
+		time.Sleep(10 * second)
+		b.yard.restart(false, second, b.yard.deploy)
+		time.Sleep(30 * second)
+	})
+}
+
 func TestShedFeederWhoseNameTripAndContactAllChangeIsNotTakenForClosed(t *testing.T) {
 	tooltest.Slow(t)
 	onNight(t, 1, nil, func(n *night) {
