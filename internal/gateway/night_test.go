@@ -117,6 +117,21 @@ func TestShedFeederThatIsRenamedAndRewiredIsNotTakenForClosed(t *testing.T) {
 	})
 }
 
+func TestShedFeederThatIsOnlyRenamedIsStillRead(t *testing.T) {
+	tooltest.Slow(t)
+	onNight(t, 1, nil, func(n *night) {
+		tooltest.Must(0, n.give(n.centres[0], &qmeshv1.OrderRequest{Mw: new(nightFeederMW)}))
+		time.Sleep(10 * second)
+		(&nightEvent{night: n, breaker: n.breakers[0], pick: 1}).rename()
+		time.Sleep(30 * second)
+		n.with(func() {
+			if v := n.centres[0].desks["main"].screen(); v.GetOffMw() != nightFeederMW || v.GetUnseenMw() != 0 {
+				n.wrong("it is not seen off", v)
+			}
+		})
+	})
+}
+
 func TestShedFeederThatIsRewiredAndThenRenamedIsNotTakenForClosed(t *testing.T) {
 	tooltest.Slow(t)
 	onNight(t, 1, nil, func(n *night) {
