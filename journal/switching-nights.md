@@ -46,11 +46,13 @@ About 60 stories were read. The bugs are named by their symptoms, and no fix was
 | F | A feeder that stays off in silence, as in IG12. A stand-down that no resume ends after a step of the clocks | ID11, ID17, RV20 |
 
 On the fixed code it then found the bugs whose ids begin with LN. Failures there fell from 23 of 300 to 16 of 500, and then to 5 of 600, which were LN10 and LN11.
-Another 40, drawn without `all-clocks`, showed LN12. So fresh nights still find about one bug in some hundreds, and the 10,000 that this work aimed at have not been played.
+Another 40, drawn without `all-clocks`, showed LN12. So fresh nights then still found about one bug in some hundreds.
 Seeds 910001 to 910400 later failed 4 times. One was LN16, two were LN17, and one was LN18. Another 184 had one failure, which was LN20.
 Of 2,000 from seed 3300001 on, 13 failed. Six were ZN1 to ZN6, and one was LW3. In five the judge differed from the manual, as [the changed tests](changed-tests.md) tell. Seed 3301258 did not fail again.
 Of 4,000 from seed 4400001 on, 15 failed. Eleven were ZN7 to ZN11 and the rest of ZN3, one was LW3, and two were the judge's. In 4403590 a breaker with no counter was closed and opened between two readings, which the manual states as a limit.
 Of 4,000 from seed 5500001 on, 7 failed. Two were ZN12, and four ZN13. In 5502826 a person had closed the tie, which the judge took for a reserve at rest, while the screen rightly said that it had failed to close.
+Of 10,000 from seed 6600001 on, 17 failed. Three were ZN14, nine had wrong clocks and are put with ZN13, and two are ZN15. Three were only read, and look like the judge's:
+a close by name that came late and found its breaker closed (6601126), a table 0.3 s before a step (6602201), and a tie that a lost state left in doubt (6603795).
 A night's seed makes a poor expected failure: that of ZN13 passed in 20 of 150 runs, so it is a story of the desk alone.
 CI plays the first 40 of those 600, which meet no open bug. It leaves out the kind `old-reports`, whose screens are often in doubt of a reserve, as LN19 tells.
 

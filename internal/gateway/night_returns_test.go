@@ -181,3 +181,13 @@ func TestSagsRestoreLeavesAnOrdersFeederThatHasBeenInAnotherAuthority(t *testing
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestTwoNightsThatWereNeverTracedBreakNoInvariant(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "ZN15", "(an order goes on after SCADA has taken over|a calm screen has the wrong load off)")
+	for try := 0; try < 8 && !t.Failed(); try++ { // A seed does not repeat exactly.
+		for _, seed := range []uint64{6606354, 6608723} {
+			onNight(t, seed, kindsNamed(t, "-old-reports"), (*night).playEvents)
+		}
+	}
+}

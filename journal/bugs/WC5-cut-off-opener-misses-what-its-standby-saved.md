@@ -30,3 +30,5 @@ The first fix read only 256 slots back for those. And a reading that began for a
 | To read the whole day, whenever the host had started | It left no gap. But with short periods each start made a refusal outlast its caller, and the test of an upgrade from version 7 failed |
 
 **A model-run second reading, at the end of version 8.** Nothing here is impossible, or beyond a promise: a cut and a restart are ordinary faults. A switch of releases is such a restart, and so is a large step of the clock. The stored mark is a fix that is left to try.
+
+**Leads, by a model's reading.** A page whose slots end as unused, and not as empty, is read again at each retry. After a long run at a short period that could act like ZQ2. And a patient proposal's long reading may have other callers refused at their first busy answer.

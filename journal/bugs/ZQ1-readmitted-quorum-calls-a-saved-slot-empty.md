@@ -11,3 +11,4 @@ Found by a model-run test of the core, on real hosts. Release 90591010 shows it 
 - **Tests.** `TestReadmittedQuorumCallsNoSlotEmptyAfterAnOverride`, `TestReadmittedQuorumCallsNoSlotEmptyWhileItWaitsForAnOverride`, `TestReadmittedQuorumCallsNoSlotOfARetiredAuthorityEmpty`
 - **Cost.** In those cases the slots that were really empty read `catching up` too, as they do after revocations. That is so even if the machines were replaced one at a time, and copied everything. No format changes.
 - **Not chosen.** Never to count a readmitted machine for an earlier term is simpler. But then two ordinary readmissions among five voters would leave all older empty slots unknown.
+- **A lead, by reading.** A retired authority with less than a quorum readmitted, and a survivor on an old disk, could still read `EMPTY`.
