@@ -146,7 +146,7 @@ The commits between d3151040 and version 7 were squashed. Their ids only tell bu
 | What does the simulator try? | [simulator](simulator.md), [simulator-widening](simulator-widening.md) |
 | What does the lab hold the mesh to? | [lab-judgement](lab-judgement.md), [drawn-scenarios](drawn-scenarios.md) |
 | How does the lab run at full size? | [lab-machines](lab-machines.md), [lab-records](lab-records.md), [link-emulator](link-emulator.md), [slow-time](slow-time.md), [packet-loss](packet-loss.md), [three-thousand-played](three-thousand-played.md) |
-| What does the outside check cover? | [outside-check](outside-check.md), [outside-check-5](outside-check-5.md), [outside-check-7](outside-check-7.md), [last-fixes-checked](last-fixes-checked.md) |
+| What does the outside check cover? | [outside-check](outside-check.md), [outside-check-5](outside-check-5.md), [outside-check-7](outside-check-7.md), [outside-check-8](outside-check-8.md), [last-fixes-checked](last-fixes-checked.md) |
 | What does CI judge, and on which clock? | [ci](ci.md), [on eight cores](ci-on-eight-cores.md) |
 | How does a fleet change its release? | [upgrading](upgrading.md) |
 | Which warnings became defaults? | [defaults](defaults.md) |

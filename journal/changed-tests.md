@@ -704,8 +704,8 @@ No scenario file changed, and nor did the lab's checker. One case that had passe
 | The 11 tests of 90591010 that are gone or renamed | Each has a row above | A model-run second reading listed them anew by name, and compared each with its successor. It differs from those rows only where they say so |
 | `TestHostThatPrunesSettlesTheUnusedSlotsOfARetiredAuthority` | It was an expected failure with one run of `archive`. It now has two runs, and must pass | [EL4](bugs/EL4-retirement-leaves-passed-slots-stranded.md) left the slots open for good, and the test still fails without the fix. On an archiver one run must still do. A model-run second reading finds it **looser by one run,** and accepts that: meanwhile the list says that those slots are open, and the manual says to run again |
 | The nights' judge, again | A renamed feeder has left the table too (4400008). A trip is no surplus if a table was signed while its step's round was open (4403188) | The first is the manual's. No desk can plan by a later table. A model-run second reading ran both seeds without them, and accepts both. Both are **looser,** and the second a little wide, as any manifest counts |
-| The stories of `consumeAndRestart` | The receiver's new host has no room for a witness at the move, except in the new test of that | It would otherwise remember the session, and the older tests of [UA10](bugs/UA10-late-old-host-makes-a-false-gap.md) would pass without their fixes. Their demands are the same. A model-run second reading agrees, and ran them. The expected failure now needs that too, as its known issue says |
-| The expected failure of [WR6](bugs/WR6-old-host-keeps-a-finished-message.md) | The message that waits has 20 KiB, for 7 bytes | It had no row. A model-run second reading ran the old story, which now passes. The ordinary test in its place is as strict: it too looks 15 s after the expiry, and also wants the rest back after a lost disk |
+| The stories of `consumeAndRestart` | The receiver's new host has no room for a witness at the move, except in the new test of that | It would otherwise remember the session, and the older tests of [UA10](bugs/UA10-late-old-host-makes-a-false-gap.md) would pass without their fixes. Their demands are the same. A model-run second reading agrees, and ran them. The expected failure now needs that too, as its known issue says. Undone, with its fix: the test is as it was |
+| The expected failure of [WR6](bugs/WR6-old-host-keeps-a-finished-message.md) | The message that waits has 20 KiB, for 7 bytes | It had no row. A model-run second reading ran the old story, which now passes. The ordinary test in its place is as strict: it too looks 15 s after the expiry, and also wants the rest back after a lost disk. Undone, with its fix: the test is as it was |
 | The expected failure of [ZN3](bugs/ZN3-order-trips-an-unseen-close.md) | The desk loses its disk, where it only restarted | It had no row. A model-run second reading finds it stricter: the old story must now pass, with the same steps |
 | The expected failure of [ZG2](bugs/ZG2-ended-hold-comes-back-with-its-feeder.md) | It waits 5 s between SCADA's opening and the move back | It had no row. A model-run second reading finds the same symptom and demand. It ran both: the old form showed the bug in 5 runs of 6, and the new in 20 of 20 |
 | The expected failures of ER5, WC5 and WC6, and WA2's of 513 sessions | They must pass | They had no row. A model-run second reading finds them stricter. ER5's also verifies its report. WC5's is the same story, and a harder one is expected to fail. Seed 833 is among those that once failed. WA2's has the same 15 s, and also runs with 9,216 sessions |

@@ -13,3 +13,5 @@ A later search did not bring it back either. 8,000 schedules from seed 57000001 
 [MU1](MU1-gap-is-written-before-an-undated-message.md) failed the same check, and is fixed. It may have been this bug, but nothing can show that.
 
 So did [ZM8](ZM8-restart-forgets-the-repeat-that-came-first.md), which is fixed too.
+
+**Schedule 77023638** fails that check too, and is not traced. `TestScheduleWhoseMessageNeverArrivesKeepsEveryPromise` is expected to fail.

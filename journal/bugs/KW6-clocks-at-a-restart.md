@@ -2,22 +2,17 @@
 
 State: partly fixed
 
-Known issue (Sending messages): After a reboot among wrong clocks, a message comes late marked `may_be_late`, or ends early if no other host can date it in time. Put a time in each command.
+Known issue (Sending messages): After a reboot among wrong clocks, a message comes late marked `may_be_late`, or ends early if no other host that is in reach can date it. Put a time in each command.
 
 **The fix of early ends at the receiver's host.** It asked the sender's host only if the clocks were evenly split. So one clock that was under a minute fast made a gap of an `acknowledged` message whose sender's host knew better.
 It now asks whenever its own clock or half of all would let the message live. A sender's host that has not rebooted gives the deadline outright, where it could only shorten it.
 `TestNoDisputedClockAtTheReceiversRebootEndsAMessageEarly` failed in its three forms before. Such a message travels twice, and its gap waits for its sender's host. If that has lost it, its agent gets a second to repeat it, or 10 s at an even split.
 
-**Where the clocks are all fast alike.** A second reader found that they ended a message just before its sender's host sent the copy that would have dated it. A starting host holds its restored messages for up to 3 s in any case, for that host's word.
-It now keeps those that only wall clocks have ended for as long, and waits for their copies if that host still has some (`mailbox/lapse.go`, `doubt.go`). It asks for nothing, and nothing waits beyond those 3 s.
-`TestClocksThatAreAllFastAtTheReceiversRebootEndNothingThatItsSenderCanDate` failed before, with and without a backlog.
-Our first form acknowledged an agent's repeat over such a message, which then became a gap. `TestRepeatIsNotAcknowledgedOverAGapThatARestartHasRead` caught it.
-
 **Taken back.** It also asked if no neighbour had been heard. With every clock right, an expired message then held up live ones for as long as its sender's host was down: seeds 27 and 75 of `TestAcknowledgedMessagesOutlastDrawnRestartsAndPauses`. That takes only ordinary faults, so it was the worse bug.
 `TestFastClockOfAReceiverThatHearsNoOtherEndsNoMessageEarly` is the expected failure. Untried: to give such a message up as soon as neighbours bear the clock out.
 
-**What is left.** A message ends early if its receiver's host has a fast clock and hears no neighbour, if it is only `queued` and its own host reboots, if both hosts reboot or the sender's loses its disk, or if the receiver's and most of its neighbours' clocks are all fast alike and its copy does not come within 3 s. Its sender is told.
-In each, no clock that has run through the outage can be heard, and the two runs below hold. In the run where the clocks are right, a longer wait holds up the gap and all live messages behind it, after a plain reboot beside a host that is down.
+**What is left.** A message ends early if its receiver's host has a fast clock and hears no neighbour, if it is only `queued` and its own host reboots, if both hosts reboot or the sender's loses its disk, or if the receiver's and most of its neighbours' clocks are all fast alike. Its sender is told.
+In the last case a fix is left to try, as a second reader found: to ask the sender's host before any restored message ends, also where the clocks agree. In the others no running clock has measured the outage, and the two runs below hold.
 They hold for a small error too: its own clock 30 s ahead reads like its neighbours' 30 s behind after an outage that was 30 s longer. There the host ends the message and says so, since a late command is the greater harm.
 
 **A lead, read and not run.** The sender's host drops `may_be_late` when a Go agent repeats a message, and the receiver's then takes its deadline outright. That deadline is the earlier of the clocks' and the repeat's, and the library gives a repeat only the time that it has left. So it is never too late. A program that sets `no_late_repeats` and repeats with more time, against the API's second rule, is believed up to that time.
@@ -53,5 +48,4 @@ With one neighbour it may not send or deliver its own copy. That ends the messag
 But one fast clock then withheld an acknowledged message whose sender's host had lost it, and three tests failed. A sender's host that is in reach settles the matter without that rule.
 `TestSendersHostSettlesADisputeOfClocksAndIsNotNeededForIt` has both runs. With no such host they look the same, and the marked delivery is the smaller harm.
 
-**A model-run second reading, at the end of version 8.** The two runs hold, and each case needs a reboot and a wrong clock. They do not cover a sender's host that is in reach, but whose copy takes over 3 s. That host could date the message, so the limit is a choice of waiting time.
-The known issue had left that case out. For a fast clock with no neighbour, the untried fix above stands.
+**A further fix was built, and undone** with three others, since they may have caused [ZA3](ZA3-late-fixes-of-messages-are-undone.md).

@@ -38,3 +38,5 @@ Schedule 7705626 broke the same check, but its decisions were saved in the order
 
 **A model-run second reading, at the end of version 8.** The two runs hold for a retry that does not say its age. One lost disk within 100 ms is enough for them, so this is within the faults that are promised.
 They do not cover the other cases. A keeper's full table could leave a trace, as the host's own does. A convicted host's copies could count for refusals alone, which risks false refusals and no wrong order. Neither was tried.
+
+**Schedule 77018111** saves a decision out of order. It is not traced, so it may be another bug. `TestScheduleWhoseDecisionIsSavedOutOfOrderKeepsEveryPromise` is expected to fail.

@@ -572,7 +572,6 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [WX6](WX6-two-waits-for-one-silent-host.md) | The first message for a moved receiver waited twice for its silent old host | fixed |
 | [ZP1](ZP1-paused-host-panics.md) | A host that was paused while it sent a request for history crashed | fixed |
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
-| [WX5](WX5-many-sessions-leave-no-gap.md) | Beyond 512 waiting sessions of a pair, two lost disks left no gap | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |
 | [ZR1](ZR1-doubt-outlasts-its-cause.md) | A voter that could not judge an id stayed out of its round, though it soon could | partly fixed |
 | [ZR2](ZR2-second-driver-spoils-a-slot.md) | A second driver cost a new term its first round | fixed |
@@ -1279,6 +1278,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [ZN13](ZN13-orders-after-all-clocks-go-back.md) | An order misjudges times after all clocks have been set back | open |
 | [ZN14](ZN14-rewired-and-then-renamed-feeder-reads-closed.md) | A shed feeder that was rewired and then renamed was taken for closed | fixed |
 | [ZN15](ZN15-two-nights-are-not-traced.md) | Two nights with right clocks were never traced | open |
+| [ZA3](ZA3-late-fixes-of-messages-are-undone.md) | Four late fixes of messages broke promises on real hosts, and are undone | fixed |
 | [ZH2](ZH2-silent-rtu-takes-a-feeder-out-of-the-order.md) | An RTU that was silent after an order's close took that feeder out of the rotation | fixed |
 | [ZH1](ZH1-seen-close-is-lost-with-the-state.md) | An order tripped a feeder that a crew had been seen to close, once its gateway had lost its state | fixed |
 | [ZK1](ZK1-report-among-missed-steps-joins-turns.md) | A dispatcher's host that had been down still booked a wrong share | fixed |

@@ -2,16 +2,13 @@
 
 State: partly fixed
 
-Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, if both hosts lose their disks or their room for its session, and its receiver's old host returns after most clocks have gone back.
+Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, if its sender's disk is lost and its receiver's old host returns after most clocks have gone back.
 
 **The fix that needs no clock.** At a move, the sender's host marks the pair's open sessions, and keeps those beyond their time (`mailbox/witness.go`). However late the old host names one, it can say that it was confirmed.
 `TestNoClockMakesAGapOfAConsumedMessageWhileItsSendersHostHasItsDisk` failed before. It costs a small row for each, which version 7 passes over. A pair keeps 256, and none at the expense of a new session.
 
-**A second witness.** A second reader saw that the receiver's new host has seen the confirm too. It now keeps the first 256 sessions of a pair that come again after the move, beyond their time and outside the cursor.
-`TestNoClockMakesAGapOfAConsumedMessageWhileItsReceiversNewHostHasItsDisk` failed before. It costs a small row for each, which version 7 passes over. Nothing new is sent.
-
-**What is left** takes an old host that is down at the move, 256 later sessions, most clocks going back, and the loss of both witnesses. Each goes with its disk, or for room. The sender's is never marked if that host was stopped and given the manifest by hand, and the receiver's ends at another move.
-No host then knows the session, and the two runs below hold. Keeping every session for ever would need a table with no bound, and two lost disks would still empty it.
+**What is left** takes an old host that is down at the move, 256 later sessions, most clocks going back, and the loss of that witness. It goes with the sender's disk, or for room, or was never marked because that host was stopped and given the manifest by hand.
+A second reader found a fix left to try: the receiver's new host has seen the confirm, and could keep such witnesses too. The two runs below hold only once it has forgotten the session, which it need not.
 
 **The fix before that.** The downtime was only in memory, and went by the host's own clock. At a start, each unfinished stream now gets the date at which others may forget it (`mailbox/downtime.go`). That is stored, and read by the clocks of the host and its neighbours.
 `TestOldHostRemembersItsDowntimeOverAnotherRestart` and `TestOldHostWhoseClockAloneMissedItsDowntimeMakesNoGap` failed before. It costs a small row for each such stream, which version 5 passes over.
@@ -39,5 +36,4 @@ Its expected failure became `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSays
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
 
-**A model-run second reading, at the end of version 8.** The two runs hold once no host knows the session. But no disk need be lost for that: each witness keeps 256 sessions of a pair, so more open ones at the move leave some with none.
-A time on version 7 can end both too, since that sweeps such sessions like any other. The false gap still needs the absent old host and most clocks going back, and it is marked.
+**A further fix was built, and undone** with three others, since they may have caused [ZA3](ZA3-late-fixes-of-messages-are-undone.md).

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Sending messages): An acknowledged message is lost if both hosts lose their disks. It leaves no gap unless they were in touch between the losses, for seconds, and one more for each 96 waiting sessions.
+Known issue (Sending messages): An acknowledged message is lost if both hosts lose their disks. It leaves no gap if they were not in touch for seconds between the losses, or beyond 512 sessions of a pair.
 
 **Three more ways to lose the gap** were found by reading, after a check of version 7 had lost 15 messages with the losses 4 s apart, under overload. We did not trace that run.
 
@@ -14,12 +14,10 @@ Known issue (Sending messages): An acknowledged message is lost if both hosts lo
 
 `TestEverySessionLeavesAGapThoughTwoDisksAreLostInQuickSuccession` had 65 gaps of 100 and 16 of 60, and `TestAcknowledgedMessagesThatWaitForRoomLeaveAGap` none. A notice costs a signature and about 100 bytes for each session.
 
-**What is left** needs two lost disks, where `acknowledged` promises to outlast one. The next message has `after_start`.
+**What is left** needs two lost disks, where `acknowledged` promises to outlast one. The next message has `after_start`. A second reader found two rests, and each has a fix left to try.
 
-- **Both go at once.** We first wrote that every disk is then as if nothing was sent. That is false: neighbours store each life that took a message. They do not know for whom, how many, or whether it was consumed, so that could give a warning but no gap with numbers. A gap needs the counterfoil on a third host before the acknowledgement. Not tried: every acknowledgement would wait for a third disk, with no fault in sight, and would fail while that host is down. Any fixed number of copies has this bug with as many lost disks.
-- **The second goes too soon.** Counterfoils go back at 96 a second, so 1,000 waiting sessions take 12 s. Until then this is the case above.
-
-`TestKnownIssuesShowOnlyWithTheirFaults` has the first story. A limit of 512 sessions is gone: [WX5](WX5-many-sessions-leave-no-gap.md).
+- **Both go at once.** We first wrote that every disk is then as if nothing was sent. That is false: neighbours store each life that took a message. They do not know for whom, how many, or whether it was consumed, so that could give a warning but no gap with numbers. A gap needs the counterfoil on a third host before the acknowledgement. Not tried.
+- **Over 512 waiting sessions of a pair, or 4,096 of a host** (WX5), however far apart the losses are. On real hosts 600 left 512 gaps. With 400 all came, but the next message waited 41 s, since 256 are checked at once and questions come every 10 s. A higher limit alone would lengthen that wait, and each run of the pair scans the list. It needs an index and paced questions. Not tried. `TestKnownIssuesShowOnlyWithTheirFaults` has both stories.
 
 A fourth way to lose the gap was [WX2](WX2-new-session-has-no-counterfoil.md).
 
@@ -27,7 +25,7 @@ A fourth way to lose the gap was [WX2](WX2-new-session-has-no-counterfoil.md).
 That stores it until the receiver confirms. It tells of it as a former host of the receiver would: ahead of the pair's next message, or at the expiry. So a later second loss leaves a marked gap, and until then the agent's repeat is delivered as before.
 `TestMessageThatTwoDisksLoseInTurnLeavesAGap` and `TestOrphanWithNothingBehindItIsAGapOnlyAtItsExpiry` failed before. `TestOrphanThatIsConsumedLeavesNoGap` guards the other side.
 
-**Cost.** After a lost disk, one record and one row for each such stream, 16 a second. After both losses the pair's next message waits up to 11 s for a repeat.
+**Cost.** After a lost disk, one record and one row for each such stream, 16 a second. A host keeps 4,096, and 512 of a pair. After both losses the pair's next message waits up to 11 s for a repeat.
 
 A model-run test of that fix, on real hosts, found four holes. An orphan outlived a confirm that was given while its host was down, and could become a false gap. The host now asks on each new channel. Each restart put its gap off: `TestRestartsPutOffNoGapOfAnOrphan`.
 A host that the sender had left told of its orphans only at the expiry. It now does so when it is asked what it has: `TestHostThatTheSenderHasLeftTellsOfItsOrphansAheadOfLaterMessages`.
@@ -53,5 +51,4 @@ Found by model-run checks of clients' records, on real hosts, in runs that wiped
 
 Of five further seeds of `post` on disks that fail, 5715 shows it too: both hosts were wiped within 0.2 s.
 
-**A model-run second reading, at the end of version 8.** It could not break the loss: any number of copies goes with as many disks. It tried two agents of one host, in the simulator. Their message stays `queued`, so one disk is not enough.
-The silence is not excused by the count, since that promise has none. `after_start` comes after every restart too, and only with a next message. A counterfoil on a third host would narrow it, so it is costly and not impossible.
+**A further fix was built, and undone** with three others, since they may have caused [ZA3](ZA3-late-fixes-of-messages-are-undone.md).

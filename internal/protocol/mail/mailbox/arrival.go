@@ -98,7 +98,7 @@ func (m *Mailbox) awaitsGap(lane *inLane, now time.Duration) bool {
 
 func (m *Mailbox) endHold(lane *inLane) {
 	for _, s := range lane.streams {
-		if s.dropped.last > s.have && s.dropped.gapAt > 0 && s.dropped.proved && m.roomForGap(s) {
+		if s.dropped.last > s.have && s.dropped.gapAt > 0 && s.dropped.proved && (s.listed || m.roomForFormer(lane)) {
 			m.giveUpDropped(s)
 		}
 	}

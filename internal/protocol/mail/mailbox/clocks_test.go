@@ -2,7 +2,6 @@ package mailbox_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -489,26 +488,4 @@ func TestFastClockOfAReceiverThatHearsNoOtherEndsNoMessageEarly(t *testing.T) {
 	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "KW6", `got \["gap"\]`)
 	wrongClocks{own: time.Hour, cutOff: "c"}.wantTheMessage(t)
-}
-
-// The receiver's host reboots with 14 s left for "open". Its sender's host has run all along, and has some large messages ahead of that.
-func TestClocksThatAreAllFastAtTheReceiversRebootEndNothingThatItsSenderCanDate(t *testing.T) {
-	for _, ahead := range []uint64{0, 8} {
-		for want, off := range map[string]time.Duration{"open": 3 * time.Second, "gap": 30 * time.Second} {
-			mesh, a, c := newWatched("a-b b-c c-d d-b")
-			for n := range ahead {
-				mustPost(t, a, toHere(2), n+1, strings.Repeat("x", 100<<10))
-			}
-			postUntil(t, mesh, a, toHere(1), "open", 20*time.Second, mailbox.Acknowledged)
-			c.Crash()
-			mesh.Run(off)
-			c.ClockError, mesh.Host("b").ClockError, mesh.Host("d").ClockError = time.Hour, time.Hour, time.Hour
-			c.Start()
-			r := read(mesh, c, here)
-			mesh.Run(4 * time.Second)
-			if len(r.story) != int(ahead)+1 || strings.TrimSuffix(r.story[ahead], "?") != want {
-				t.Errorf("behind %d others, the agent got %.5q, want %q", ahead, r.story, want)
-			}
-		}
-	}
 }

@@ -49,13 +49,7 @@ func (m *Mailbox) believes(s Stream, c counterfoil) bool {
 		return false
 	}
 	_, _, convicted := m.env.Standing.Convicted(key)
-	return !convicted && (m.hasChecked(s, c) || m.env.Manifest().Suite.Verify(key, m.counterfoilDigest(s, c.last), c.signature))
-}
-
-// hasChecked reports whether a counterfoil is that of an orphan, whose signature was checked when it came.
-func (m *Mailbox) hasChecked(s Stream, c counterfoil) bool {
-	o := m.out.orphans.streams[s]
-	return o != nil && o.claim.shown == c
+	return !convicted && m.env.Manifest().Suite.Verify(key, m.counterfoilDigest(s, c.last), c.signature)
 }
 
 // answerAsk says what the outbox has of a stream. A question that is passed over comes again with the next word of a former host.
@@ -65,7 +59,7 @@ func (p *peer) answerAsk(stream Stream, s *outStream, shown counterfoil) {
 		said, accepted = word{known: s.consumed.Keep(mark.FewGaps), unfinished: len(s.runs) > 0, closed: s.closed()}, s.accepted
 	}
 	if shown.last > accepted {
-		if !p.m.hasChecked(stream, shown) && !p.mayCheck() {
+		if !p.mayCheck() {
 			return
 		}
 		if p.m.believes(stream, shown) {

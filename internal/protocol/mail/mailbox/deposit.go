@@ -20,7 +20,6 @@ const (
 	// The others follow in parts that each end with the run which fills partPayloads.
 	firstPayloads, partPayloads = 64 << 10, 256 << 10
 	maxPart                     = 2 << 20
-	maxRenewed                  = 16 << 10
 	// A host keeps so many bytes of first parts, and of further ones. Those are copies of what its inbox held.
 	maxFirstParts, maxFurtherParts = 16 << 20, 48 << 20
 )
@@ -36,36 +35,14 @@ type deposit struct {
 
 // depositAgain is for a channel that has begun. The last may have taken a deposit with it, so one is made for what the new host still lacks.
 func (p *peer) depositAgain() {
+	lacked := func(s *outStream) bool {
+		return len(s.runs) > 0 && s.runs[0].first <= s.formerHad && (s.held < s.formerHad || p.m.local(s.To))
+	}
 	for _, lane := range p.m.out.list {
-		if lane.former == p && p.m.needsDeposit(lane) {
+		if lane.former == p && lane.formerUntil == p.m.env.Chain.AgentSince(lane.To) && !lane.left && slices.ContainsFunc(lane.streams, lacked) {
 			p.m.sendDeposit(lane)
 		}
 	}
-}
-
-func (m *Mailbox) needsDeposit(lane *outLane) bool {
-	lacked := func(s *outStream) bool {
-		return len(s.runs) > 0 && s.runs[0].first <= s.formerHad && (s.held < s.formerHad || m.local(s.To))
-	}
-	return lane.formerUntil == m.env.Chain.AgentSince(lane.To) && !lane.left && slices.ContainsFunc(lane.streams, lacked)
-}
-
-// renewDeposit is for a lane that has finished a deposited run. The old host can erase that only if it gets a new deposit of the rest.
-// A large one would take too much of a line, and would lack its further parts for a time.
-func (m *Mailbox) renewDeposit(lane *outLane) {
-	if lane.renewing || lane.former == nil {
-		return
-	}
-	lane.renewing = true
-	m.env.After(resendGrace, func() {
-		if lane.renewing = false; lane.held.Runs <= maxRenewed && m.needsDeposit(lane) {
-			if len(lane.former.deposits) > 0 { // Or they would pile up for a host that is down.
-				m.renewDeposit(lane)
-			} else {
-				m.sendDeposit(lane)
-			}
-		}
-	})
 }
 
 // sendDeposit is for a lane whose receiver has left its former host.

@@ -327,26 +327,11 @@ func TestDepositIsErasedOnceTheNewHostHasItsMessages(t *testing.T) {
 	wantErased(t, c, "open")
 }
 
-func TestFinishedMessageLeavesASmallDepositThatStillBringsBackTheRest(t *testing.T) {
-	mesh := newTriangle()
-	a, c, k := mesh.Host("a"), mesh.Host("c"), &keeper{host: mesh.Host("b")}
-	postUntil(t, mesh, a, toHere(1), "brief", 8*time.Second, mailbox.Acknowledged)
-	postUntil(t, mesh, a, toHere(2), "lasting", long, mailbox.Acknowledged)
-	k.host.Crash()
-	move(t, mesh, here, k.host)
-	mesh.Run(23 * time.Second)
-	wantErased(t, c, "brief")
-	restart(a, sim.NewDisk())
-	k.host.Start()
-	k.pollFor(mesh, 30*time.Second)
-	k.wantTexts(t, "lasting")
-}
-
 func expireInADeposit(t *testing.T, newHostAway bool) {
 	mesh := newTriangle()
 	a, b := mesh.Host("a"), mesh.Host("b")
 	postUntil(t, mesh, a, toHere(1), "brief", 5*time.Second, mailbox.Acknowledged)
-	if postUntil(t, mesh, a, toHere(2), strings.Repeat("x", 20<<10), long, mailbox.Acknowledged); newHostAway {
+	if postUntil(t, mesh, a, toHere(2), "lasting", long, mailbox.Acknowledged); newHostAway {
 		b.Crash()
 	}
 	move(t, mesh, here, b)

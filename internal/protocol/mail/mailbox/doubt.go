@@ -42,16 +42,7 @@ func (m *Mailbox) takeWord(s *inStream, said word) {
 		}
 	}
 	m.awaitDropped(s, said)
-	s.copiesDue = said.unfinished
-	m.endUnsure(s)
-}
-
-// endUnsure is for a stream whose sender's host has answered. If that still has some of it, the copies that can date its runs must come too.
-func (m *Mailbox) endUnsure(s *inStream) {
-	undated := func(r *inRun) bool {
-		return !s.voucher.covers(m.peerOf(s.From), r.last()) && m.awaitsDate(r, m.env.Now())
-	}
-	if s.copiesDue = s.copiesDue && s.unsure && slices.ContainsFunc(s.runs, undated); s.unsure && !s.copiesDue {
+	if s.unsure {
 		s.unsure = false
 		s.lane.unsure--
 		m.offerIfSure(s.lane)

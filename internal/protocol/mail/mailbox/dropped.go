@@ -18,8 +18,6 @@ type dropped struct {
 	// proved says that their sender's host has owned to shown.
 	shown  counterfoil
 	proved bool
-	// own says that the sender's present host tells of them.
-	own bool
 	// gapAt is when they become a gap, if their sender's host still has nothing, or 0.
 	gapAt time.Duration
 }
@@ -45,15 +43,10 @@ func (m *Mailbox) awaitDropped(s *inStream, said word) {
 			a.ends = d.gapAt + furtherGrace
 		}
 		m.env.After(resendGrace, func() { s.ask(m.peerOf(s.From)) })
-	case !m.roomForGap(s):
+	case !s.listed && !m.roomForFormer(s.lane):
 	case now >= d.gapAt:
 		m.giveUpDropped(s)
 	}
-}
-
-// roomForGap lets the sender's own host use as much of the cursor as the messages would have.
-func (m *Mailbox) roomForGap(s *inStream) bool {
-	return s.listed || m.roomForFormer(s.lane) || s.dropped.own && s.lane.listed < m.Limits.ListRoom(s.lane.box.listed)
 }
 
 // giveUpDropped puts the gap ahead of the other sessions' messages, which may be later.
@@ -93,10 +86,10 @@ func (m *Mailbox) tellDropped() {
 		}
 	}
 	m.sweepDeposits()
-	m.sweepOrphans()
-	for _, of := range m.out.orphans.list {
-		if ready(of.To) {
-			m.peerOf(of.To).retellOrphans(of)
+	m.dropOrphans(m.isOver)
+	for _, o := range m.out.orphans {
+		if ready(o.To) && (o.toldOn.current() || o.expires <= now) {
+			m.peerOf(o.To).tellOrphan(o)
 		}
 	}
 }
@@ -141,11 +134,7 @@ func (p *peer) takeDropped(key Stream, claim dropped) {
 	if claim.above >= last || !m.local(key.To) || !orphaned && !p.wasHostOf(key.To) || m.peerOf(key.From) == nil {
 		return
 	}
-	admit := m.admitLeft
-	if claim.own = p.maySend(key.pair()); claim.own {
-		admit = m.admit
-	}
-	switch s := admit(p, key, last); {
+	switch s := m.admitLeft(p, key, last); {
 	case s == nil:
 	case s.consumed.Sequence >= last:
 		p.say(kindMovedOn, key, func(w *wire.Writer) { w.Uint(last) })

@@ -88,15 +88,13 @@ func TestSessionInUseGoesOnWhileAFailingDiskKeepsTheCursorFull(t *testing.T) {
 	}
 }
 
-// consumeWhileTheOldHostIsDown moves a receiver from b, which is down with a copy of "open", to c. It reads that there, and then a loses its disk, and c, with no room for a witness, forgets the session.
+// consumeWhileTheOldHostIsDown moves a receiver from b, which is down with a copy of "open", to c. It reads that there, and then a loses its disk, and c forgets the session.
 func consumeWhileTheOldHostIsDown(t *testing.T) (mesh *sim.Mesh, b *sim.Host, r *reader) {
 	t.Helper()
-	return consumeAndRestart(t, newDisk, 0)
+	return consumeAndRestart(t, func(*sim.Disk) *sim.Disk { return sim.NewDisk() })
 }
 
-func newDisk(*sim.Disk) *sim.Disk { return sim.NewDisk() }
-
-func consumeAndRestart(t *testing.T, next func(*sim.Disk) *sim.Disk, witnesses int) (mesh *sim.Mesh, b *sim.Host, r *reader) {
+func consumeAndRestart(t *testing.T, next func(*sim.Disk) *sim.Disk) (mesh *sim.Mesh, b *sim.Host, r *reader) {
 	t.Helper()
 	body := sim.Layout("a-b b-c a-c")
 	body.Agents = append(body.Agents, manifest.Agent{Name: "here", Host: 1})
@@ -106,7 +104,6 @@ func consumeAndRestart(t *testing.T, next func(*sim.Disk) *sim.Disk, witnesses i
 	postInBriefSession(t, a, toHere(1))
 	mesh.Run(2 * time.Second)
 	b.Crash()
-	c.Node.Mailbox.Limits.Kept = witnesses
 	move(t, mesh, here, c)
 	r = read(mesh, c, here)
 	mesh.Run(5 * time.Second)
@@ -170,36 +167,11 @@ func bringTheOldHostBack(t *testing.T, slow ...string) *reader {
 }
 
 func TestNoClockMakesAGapOfAConsumedMessageWhileItsSendersHostHasItsDisk(t *testing.T) {
-	mesh, b, r := consumeAndRestart(t, (*sim.Disk).Copy, 0)
+	mesh, b, r := consumeAndRestart(t, (*sim.Disk).Copy)
 	for _, h := range mesh.Hosts {
 		h.ClockError = -220 * time.Second
 	}
 	b.Start()
 	mesh.Run(40 * time.Second)
 	r.want(t)
-}
-
-func TestNoClockMakesAGapOfAConsumedMessageWhileItsReceiversNewHostHasItsDisk(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		mesh, b, _ := consumeAndRestart(t, newDisk, 1)
-		c, behind := mesh.Host("c"), 220*time.Second-mesh.Now()
-		if restarts {
-			mesh.Run(10 * time.Second)
-			restart(c, nil)
-			c.Node.Mailbox.Limits.Kept = 1
-			read(mesh, c, here)
-			for session := range uint64(3) {
-				postInBriefSession(t, mesh.Host("a"), toHere(session+10))
-				mesh.Run(45 * time.Second)
-			}
-		}
-		for _, h := range mesh.Hosts {
-			h.ClockError = -behind - mesh.Now()
-		}
-		b.Start()
-		mesh.Run(5 * time.Second) // So large a step restarts the hosts.
-		r := read(mesh, c, here)
-		mesh.Run(40 * time.Second)
-		r.want(t)
-	}
 }

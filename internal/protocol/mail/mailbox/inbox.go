@@ -80,8 +80,6 @@ type inLane struct {
 	// since is the manifest in which its receiver last moved.
 	since uint64
 	move  move
-	// witnesses counts the streams that are kept for the sake of that move.
-	witnesses int
 	// arrival is nil until the former hosts of its receiver are asked. returned says that it has moved during this start.
 	arrival  *arrival
 	returned bool
@@ -122,8 +120,6 @@ type inStream struct {
 	lasting uint64
 	// movedOn is how far the receiver has confirmed it at another host, by that host's word.
 	movedOn uint64
-	// witnessOf is the manifest of a move after which it has come again, or 0.
-	witnessOf uint64
 	// storedElsewhere is how far that host has stored it, since the deposit came.
 	storedElsewhere uint64
 	// told is how far this channel has carried the mark, and settled how far the sender's host is done with it.
@@ -145,9 +141,6 @@ type inStream struct {
 	given, placeKnown bool
 	// markedThrough is the end of the last gap that was handed over without that knowledge. A new message behind it says nothing of it.
 	markedThrough uint64
-
-	// copiesDue says that it is unsure only until its sender's host has sent some runs again.
-	copiesDue bool
 
 	listed, unsure           bool
 	copied                   bool // in the list
@@ -182,8 +175,6 @@ type inRun struct {
 	disputed time.Duration
 	// outvoted is for one that is missing because the clocks have ended it, though not all of them.
 	outvoted bool
-	// reprieved is for one that has been kept though they have. It is not acknowledged unless it gets more time.
-	reprieved bool
 
 	// handed is to the present reader, and handedBefore to an earlier one of this life.
 	handed, handedBefore bool
@@ -203,9 +194,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
 	lane, now := s.lane, m.env.Now()
-	if s.keepCounterfoil(h.counterfoil); r.mayRepeat && lane.since > 0 {
-		m.keepInWitness(s)
-	}
+	s.keepCounterfoil(h.counterfoil)
 	s.keepUntil = max(s.keepUntil, m.age(max(r.Deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
 	latest, takenSince := !m.lacksManifest(lane), h.lifetime != longLifetime && r.Deadline-h.lifetime-lifetimeUnit > lane.raisedAt
@@ -220,9 +209,6 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	}
 	if r.first <= s.have && !m.takeAgain(p, s, r) {
 		return false
-	}
-	if s.copiesDue {
-		m.endUnsure(s)
 	}
 	if r.last() <= s.have {
 		s.told = min(s.told, h.known.Sequence) // Its sender evidently does not know.
@@ -329,10 +315,10 @@ func (s *inStream) onDisk(p *peer, now time.Duration) (through uint64) {
 }
 
 // nameHeld returns the next of the synced messages that their sender's host has yet to hear of.
-func (s *inStream) nameHeld(now time.Duration) (held []mark.Range) {
+func (s *inStream) nameHeld() (held []mark.Range) {
 	for _, r := range s.runs {
 		switch n := len(held) - 1; {
-		case !r.synced || r.named, r.doubtful && !r.retakenOnDisk, r.reprieved && r.Deadline <= now:
+		case !r.synced || r.named, r.doubtful && !r.retakenOnDisk:
 		case r == s.runs[0] && s.withheld.any(): // Its sender's host takes word of the rest of a run only after that of its start.
 		case n >= 0 && held[n].Last+1 == r.first:
 			held[n].Last, r.named = r.last(), true

@@ -98,16 +98,6 @@ func (r *inRun) doubtedUntil(now time.Duration) time.Duration {
 	return 0
 }
 
-// awaitsDate reports whether only wall clocks have ended a run, while its lane still waits for the sender's host. A copy from that may know better.
-func (m *Mailbox) awaitsDate(r *inRun, now time.Duration) bool {
-	if lane := r.stream.lane; !r.restored || r.blank > 0 || !lane.restored || now >= lane.trustAt {
-		return false
-	}
-	lapsed, until := m.lapsed(r, now)
-	r.reprieved = r.reprieved || lapsed
-	return lapsed && until == 0
-}
-
 // expireRun lets a run or a missing one go if its time is over.
 func (m *Mailbox) expireRun(r *inRun, now time.Duration) {
 	switch lapsed, until := m.lapsed(r, now); {

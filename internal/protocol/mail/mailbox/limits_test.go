@@ -33,6 +33,7 @@ func TestKnownIssuesShowOnlyWithTheirFaults(t *testing.T) {
 		{"TM1", "a gap followed", crashWithOldWrites},
 		{"UA10", `got \["gap"\]`, returnAmongSlowClocks},
 		{"WA2", `got \["close"\]`, loseBothDisks},
+		{"WA2", "512 of 513", loseBothDisksWithManySessions},
 		{"WR6", "still has", expireInADeposit},
 		{"YM1", `got \["close" "open\?"\]`, holdAMessageOverLostDisks},
 	} {
@@ -131,6 +132,13 @@ func loseBothDisks(t *testing.T, both bool) {
 	mesh := newCrowd()
 	postUntil(t, mesh, mesh.Host("a"), toHere(1), "open", long, mailbox.Acknowledged)
 	wantOpenOrItsGap(t, mesh, map[string]bool{"a": true, "c": both})
+}
+
+func loseBothDisksWithManySessions(t *testing.T, tooMany bool) {
+	sessions := map[bool]int{false: 512, true: 513}[tooMany]
+	if gaps := gapsAfterTwoLosses(t, uint64(sessions), 15*time.Second); gaps != sessions {
+		t.Errorf("%d of %d sessions left a gap", gaps, sessions)
+	}
 }
 
 func queueBesideANewNeighbour(t *testing.T, isNew bool) {

@@ -91,7 +91,6 @@ func New(env *core.Env) *Mailbox {
 		out:       outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
 		in:        inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
-	m.out.orphans = orphanage{streams: map[Stream]*orphan{}, pairs: map[pair]*siblings{}}
 	env.Idle.Watch(m.followClocks)
 	m.followTick()
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
@@ -203,10 +202,6 @@ func (m *Mailbox) expire() {
 		}
 		if until := r.doubtedUntil(now); until > now {
 			m.expiry.By(max(until, now+expiryStep))
-			return
-		}
-		if m.awaitsDate(r, now) {
-			lookBy(r.stream.lane.trustAt)
 			return
 		}
 		m.expireRun(r, now)

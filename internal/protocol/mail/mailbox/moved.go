@@ -202,7 +202,7 @@ func (m *Mailbox) followMoves() {
 	}
 	for _, lane := range m.in.list {
 		if since := m.env.Chain.AgentSince(lane.To); lane.since != since {
-			lane.since, lane.highest, lane.arrival, lane.returned, lane.witnesses = since, lane.head, nil, true, 0
+			lane.since, lane.highest, lane.arrival, lane.returned = since, lane.head, nil, true
 			lane.forgetPresent()
 			m.doubt(lane)
 			m.dropLeftBehind(lane)

@@ -18,8 +18,8 @@ const (
 	orphanWait = time.Second
 	// At most orphansAtOnce streams are named to one host in each orphanStep, which is as many as it checks.
 	orphanStep, orphansAtOnce = 250 * time.Millisecond, 24
-	// maxRetold bounds those of one pair that are told of at a time, with no run behind them. The others follow as these are confirmed.
-	maxRetold = 512
+	// maxOrphans bounds those that a host keeps, and maxPairOrphans those of one pair.
+	maxOrphans, maxPairOrphans = 4096, 512
 )
 
 // orphan is the messages of a stream that the outbox has lost and their receiver has yet to confirm.
@@ -29,7 +29,6 @@ type orphan struct {
 	// expires is no earlier than the last of their deadlines.
 	expires time.Duration
 	toldOn  spell
-	gone    bool
 }
 
 // handBack tells hosts of the messages that they had, and that their channels have not shown them to have still.
@@ -126,7 +125,7 @@ func (p *peer) takeNotice(o *orphan) {
 }
 
 func (p *peer) receiveOrphan(r *wire.Reader) {
-	m := p.m
+	m, ofPair := p.m, 0
 	o := &orphan{Stream: readStream(r), claim: readDropped(r), expires: m.env.Now() + min(rows.ReadMillis(r), MaxExpiry)}
 	if o.claim.last = min(o.claim.last, o.claim.shown.last); r.Finish() == nil && p.maySend(o.pair()) {
 		p.takeNotice(o)
@@ -135,10 +134,11 @@ func (p *peer) receiveOrphan(r *wire.Reader) {
 	if r.Finish() != nil || m.peerOf(o.To) != p || m.isOver(o) || !p.mayCheck() || !m.believes(o.Stream, o.claim.shown) {
 		return
 	}
-	if before := m.out.orphans.streams[o.Stream]; before != nil {
-		m.dropOrphan(before)
-	}
-	if !m.out.orphans.hasRoomFor(o) {
+	m.dropOrphans(func(other *orphan) bool {
+		ofPair += change(false, other.pair() == o.pair() && other.Stream != o.Stream)
+		return other.Stream == o.Stream
+	})
+	if len(m.out.orphans) >= maxOrphans || ofPair >= maxPairOrphans {
 		return
 	}
 	var w wire.Writer
@@ -146,7 +146,7 @@ func (p *peer) receiveOrphan(r *wire.Reader) {
 	m.putUntil(&w, o.expires)
 	m.env.Disk.Put(rows.Orphans, o.row(), w)
 	m.Sync(func(error) {})
-	m.out.orphans.add(o)
+	m.out.orphans = append(m.out.orphans, o)
 	m.retell.By(m.env.Now() + resendGrace)
 }
 
@@ -155,7 +155,7 @@ func (m *Mailbox) restoreOrphan(key, r *wire.Reader) bool {
 	if key.Finish() != nil || r.Finish() != nil {
 		return false
 	}
-	m.out.orphans.add(o)
+	m.out.orphans = append(m.out.orphans, o)
 	if p := m.peerOf(o.To); p != nil {
 		p.channel.Wake() // To ask about it.
 	}
@@ -164,12 +164,8 @@ func (m *Mailbox) restoreOrphan(key, r *wire.Reader) bool {
 
 // askAboutOrphans is for a channel that begins. Word of a confirm may have gone with the last.
 func (p *peer) askAboutOrphans() {
-	for _, of := range p.m.out.orphans.list {
-		if host, placed := p.m.hostOf(of.To); !placed || host != p.channel.Host {
-			continue
-		}
-		of.tidy()
-		for _, o := range of.all {
+	for _, o := range p.m.out.orphans {
+		if host, placed := p.m.hostOf(o.To); placed && host == p.channel.Host {
 			p.say(kindConfirmed, o.Stream, func(*wire.Writer) {})
 		}
 	}
@@ -187,48 +183,33 @@ func (m *Mailbox) isOver(o *orphan) bool {
 	return s != nil && s.accepted >= o.claim.last || m.retired(o.To)
 }
 
+func (m *Mailbox) dropOrphans(over func(*orphan) bool) {
+	m.out.orphans = slices.DeleteFunc(m.out.orphans, func(o *orphan) bool {
+		if !over(o) {
+			return false
+		}
+		m.env.Disk.Delete(rows.Orphans, o.row())
+		return true
+	})
+}
+
 // confirmOrphan takes a host's word that its agent has confirmed a stream up to some number.
 func (p *peer) confirmOrphan(key Stream, through uint64) {
-	if o := p.m.out.orphans.streams[key]; o != nil && o.claim.last <= through && p.m.peerOf(o.To) == p {
-		p.m.dropOrphan(o)
-	}
+	p.m.dropOrphans(func(o *orphan) bool { return o.Stream == key && o.claim.last <= through && p.m.peerOf(o.To) == p })
 }
 
 // tellOrphans comes before each run of a stream, and reports whether it had to. Until a later message is about to pass
-// them, or they have expired, no gap is due: their agent may yet send them again. Those that find no room go before the next try.
+// them, or they have expired, no gap is due: their agent may yet send them again.
 func (p *peer) tellOrphans(next Stream) bool {
-	if of := p.m.out.orphans.pairs[next.pair()]; of != nil {
-		if of.toldOn != p.spell() {
-			of.toldOn, of.untold = p.spell(), slices.Clone(of.all)
+	for _, o := range p.m.out.orphans {
+		if o.pair() == next.pair() && o.Stream != next && o.toldOn != p.spell() && !p.m.isOver(o) {
+			p.tellOrphan(o)
 		}
-		of.untold = slices.DeleteFunc(of.untold, func(o *orphan) bool {
-			owed := !o.gone && o.toldOn != p.spell() && !p.m.isOver(o)
-			if owed && (o.Stream == next || len(p.early) >= maxEarly/2) {
-				return false
-			}
-			if owed {
-				p.tellOrphan(of, o)
-			}
-			return true
-		})
 	}
 	return len(p.early) > 0
 }
 
-// retellOrphans is for those that a later message has passed, or that have expired.
-func (p *peer) retellOrphans(of *siblings) {
-	told := 0
-	for _, o := range of.all {
-		if told < maxRetold && (o.toldOn.current() || o.expires <= p.m.env.Now()) {
-			told++
-			p.tellOrphan(of, o)
-		}
-	}
-}
-
-func (p *peer) tellOrphan(of *siblings, o *orphan) {
-	if o.toldOn = p.spell(); of.toldOn != o.toldOn {
-		of.toldOn = spell{}
-	}
+func (p *peer) tellOrphan(o *orphan) {
+	o.toldOn = p.spell()
 	p.say(kindDropped, o.Stream, o.claim.put)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -130,11 +129,6 @@ func gapsAfterTwoLosses(t *testing.T, sessions uint64, apart time.Duration) (gap
 		}
 	})
 	mesh.Run(5 * time.Second)
-	for sessions > 1000 && statesOf(mesh, a, toHere(sessions), 1)[0] != mailbox.Acknowledged {
-		if mesh.Now() > time.Minute {
-			t.Fatal("the last message is not acknowledged")
-		}
-	}
 	restart(a, sim.NewDisk())
 	mesh.Run(apart)
 	restart(k.host, sim.NewDisk())
@@ -150,15 +144,6 @@ func TestEverySessionLeavesAGapThoughTwoDisksAreLostInQuickSuccession(t *testing
 	}{{60, 2 * time.Second}, {100, 15 * time.Second}} {
 		if gaps := gapsAfterTwoLosses(t, each.sessions, each.apart); gaps != int(each.sessions) {
 			t.Errorf("with %v between the losses, %d of %d sessions left a gap", each.apart, gaps, each.sessions)
-		}
-	}
-}
-
-func TestThousandsOfSessionsEachLeaveAGapAheadOfTheNextMessage(t *testing.T) {
-	tooltest.Slow(t)
-	for _, sessions := range []uint64{513, uint64(room.DefaultLimits.PairSessions())} {
-		if gaps := gapsAfterTwoLosses(t, sessions, time.Duration(sessions/90+10)*time.Second); gaps != int(sessions) {
-			t.Errorf("%d of %d sessions left a gap", gaps, sessions)
 		}
 	}
 }

@@ -23,7 +23,7 @@ type outbox struct {
 	list    []*outLane // the same, in an order that does not vary
 	streams map[Stream]*outStream
 	senders map[AgentID]*sender
-	orphans orphanage
+	orphans []*orphan
 	held    room.Account
 	sweepAt time.Duration
 }
@@ -80,8 +80,6 @@ type outLane struct {
 	// former is the host that the receiver left in the manifest formerUntil, or nil.
 	former      *peer
 	formerUntil uint64
-	// renewing says that it is about to get a new deposit.
-	renewing bool
 }
 
 type outStream struct {
@@ -537,9 +535,7 @@ func (m *Mailbox) finishRun(r *outRun) bool {
 
 func (m *Mailbox) releaseOut(r *outRun) {
 	r.stream.lane.charged.AddRuns(-r.size)
-	if m.release(&r.run, &rows.Out); r.blank == 0 && r.first <= r.stream.formerHad {
-		m.renewDeposit(r.stream.lane)
-	}
+	m.release(&r.run, &rows.Out)
 }
 
 func (m *Mailbox) expireOut(passed func(*outRun) bool) {

@@ -290,7 +290,7 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 	for sent < len(p.statuses) && len(*w) < channel.MaxAnswers {
 		if s := p.statuses[sent]; s.statusTo == p {
 			page, last := s.nextPage()
-			held := s.nameHeld(p.m.env.Now())
+			held := s.nameHeld()
 			last = last && len(held) < pageGaps
 			flags := bit(s.asking, flagAsks) | bit(s.lacks, flagLacks) | bit(s.unordered, flagUnordered) | bit(s.dropped.shown.last > s.have, flagShows)
 			flags = bit(last, flags) | bit(s.withheld.any() && s.withheld.yielded, flagUnsynced) | bit(p.m.env.NoStore, flagNoStore)

@@ -29,7 +29,6 @@ func (m *Mailbox) restore() {
 	rows.Scan(m.env.Disk, rows.Retaken, m.restoreRetaken)
 	rows.Scan(m.env.Disk, rows.Orphans, m.restoreOrphan)
 	rows.Scan(m.env.Disk, rows.Witnesses, m.restoreWitness)
-	rows.Scan(m.env.Disk, rows.InWitnesses, m.restoreInWitness)
 	m.restoreDates()
 	m.calendar.ForgetStarts()
 	for _, lane := range m.out.list {

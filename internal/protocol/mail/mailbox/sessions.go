@@ -144,13 +144,12 @@ func (m *Mailbox) sweepIn() {
 	m.in.sweepAt = now + sweepEvery
 	var unsynced []*inStream
 	for _, lane := range m.in.list {
-		witnesses := max(m.Limits.Spare(lane.witnesses, m.in.held), 0)
-		excess := m.Limits.Spare(len(lane.streams)-lane.witnesses, m.in.held) + witnesses
+		excess := m.Limits.Spare(len(lane.streams), m.in.held)
 		if m.Limits.Crowded(lane.listed, lane.box.listed) {
 			excess = len(lane.streams)
 		}
 		lane.streams = slices.DeleteFunc(lane.streams, func(s *inStream) bool {
-			if excess <= 0 || !s.finished() || s.keepUntil > m.age(now) || s == lane.passedIn || !s.listed && s.isWitness() && witnesses == 0 {
+			if excess <= 0 || !s.finished() || s.keepUntil > m.age(now) || s == lane.passedIn {
 				return false
 			}
 			excess--
@@ -166,7 +165,6 @@ func (m *Mailbox) sweepIn() {
 				return false
 			}
 			delete(m.in.streams, s.Stream)
-			m.forgetInWitness(s)
 			s.charged.AddSessions(-room.SessionBytes - gapsCost(s.consumed))
 			m.saveIn(s)
 			return true

@@ -53,35 +53,3 @@ func (m *Mailbox) restoreWitness(key, r *wire.Reader) bool {
 	}
 	return true
 }
-
-// keepInWitness is for a run that may have been at another host before. That host's word is answered from the stream's mark, so
-// the receiver's present host is a second witness. It keeps those that come first after the move.
-func (m *Mailbox) keepInWitness(s *inStream) {
-	lane := s.lane
-	if s.witnessOf == lane.since || lane.witnesses >= m.Limits.Kept {
-		return
-	}
-	s.witnessOf, lane.witnesses = lane.since, lane.witnesses+1
-	var w wire.Writer
-	w.Uint(lane.since)
-	m.env.Disk.Put(rows.InWitnesses, s.row(), w)
-}
-
-// isWitness is false once the receiver has moved again.
-func (s *inStream) isWitness() bool { return s.witnessOf > 0 && s.witnessOf == s.lane.since }
-
-func (m *Mailbox) forgetInWitness(s *inStream) {
-	if s.lane.witnesses -= change(false, s.isWitness()); s.witnessOf > 0 {
-		m.env.Disk.Delete(rows.InWitnesses, s.row())
-	}
-}
-
-func (m *Mailbox) restoreInWitness(key, r *wire.Reader) bool {
-	s, since := m.in.streams[readStream(key)], r.Uint()
-	if key.Finish() != nil || r.Finish() != nil || s == nil {
-		return false
-	}
-	s.witnessOf = since
-	s.lane.witnesses += change(false, s.isWitness())
-	return true
-}

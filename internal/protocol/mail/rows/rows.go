@@ -34,9 +34,6 @@ const Orphans core.Table = "mail-outbox-orphans"
 // Witnesses names the streams of the outbox that were open when their receiver moved, and how far its old host had each.
 const Witnesses core.Table = "mail-outbox-witnesses"
 
-// InWitnesses names the streams of the inbox that may have been at a former host of their receiver, and the manifest of its move.
-const InWitnesses core.Table = "mail-inbox-witnesses"
-
 // Retaken has the further lives of each run of the inbox, since only those may put it in order.
 const Retaken core.Table = "mail-inbox-retaken"
 

@@ -48,6 +48,22 @@ func TestRelayThatNeverSignsStaysWithinItsCredit(t *testing.T) {
 	}
 }
 
+func TestScheduleWhoseMessageNeverArrivesKeepsEveryPromise(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "K23", "has not arrived")
+	if v := schedule.Run(77023638, schedule.Options{}).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestScheduleWhoseDecisionIsSavedOutOfOrderKeepsEveryPromise(t *testing.T) {
+	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "OP1", "after a later one or though it was refused")
+	if v := schedule.Run(77018111, schedule.Options{}).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
 func TestSchedulesThatOnceFailedKeepEveryPromise(t *testing.T) {
 	tooltest.Heavy(t)
 	for _, seed := range onceFailed {
