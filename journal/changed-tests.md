@@ -715,3 +715,4 @@ No scenario file changed, and nor did the lab's checker. One case that had passe
 | `.ci/check-slow` and `.ci/run` | Half as many packages run at once. Steps have other priorities and bookings | They had no row. A model-run second reading finds the same steps, tests and limits. The four newly listed steps ran before too. The load is lighter, so they find less by chance |
 | `.ci/check-planted` | Twice as many hunts run at once, with no debugging data. Its tests may take 30 or 60 minutes, for 10 | It had no row. A model-run second reading finds it as strict: a bug counts as caught only by a `--- FAIL`, which a timeout does not print. Seeds and counts are the same |
 | The expected failure of [ZN13](bugs/ZN13-orders-after-all-clocks-go-back.md) | A story of the desk alone takes the place of night 5502013 | It had no row. A model-run second reading finds the same demand, and now a control. It is narrower, since it has no real gateways |
+| The control room of `e2e/field` | It also waits for a screen that is sure, as [ZS18](bugs/ZS18-test-orders-before-the-voters-have-answered.md) tells | It demands more of the start, and the same of the rest. No second reader has checked this row |

@@ -76,7 +76,8 @@ func newControlRoomWith(t *testing.T, east, west string) controlRoom {
 	c.write(files, "agent.credential", c.qmesh(c.host, "", "credential", "mill").Want(0))
 	c.write(files, "viewer.credential", c.qmesh(c.host, "", "credential", "--viewer").Want(0))
 	harness.Start(t, nil, harness.Build(t, "cmd/qmesh-gateway"), "run", filepath.Join(files, "mill.toml"))
-	c.await(`2 +west +5 MW \(usual\) +on`, "", "feeders", "--all")
+	// Until the voters have answered, the screen says NOT KNOWN. An order that is given then is saved, and cannot be awaited again.
+	c.await(`(?s)north: ordered 0 MW.*2 +west +5 MW \(usual\) +on`, "", "feeders", "--all")
 	return c
 }
 

@@ -1278,6 +1278,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 | [ZN13](ZN13-orders-after-all-clocks-go-back.md) | An order misjudges times after all clocks have been set back | open |
 | [ZN14](ZN14-rewired-and-then-renamed-feeder-reads-closed.md) | A shed feeder that was rewired and then renamed was taken for closed | fixed |
 | [ZN15](ZN15-two-nights-are-not-traced.md) | Two nights with right clocks were never traced | open |
+| [ZS18](ZS18-test-orders-before-the-voters-have-answered.md) | A test gave its order before the voters had answered the desk | fixed |
 | [ZA3](ZA3-late-fixes-of-messages-are-undone.md) | Four late fixes of messages broke promises on real hosts, and are undone | fixed |
 | [ZH2](ZH2-silent-rtu-takes-a-feeder-out-of-the-order.md) | An RTU that was silent after an order's close took that feeder out of the rotation | fixed |
 | [ZH1](ZH1-seen-close-is-lost-with-the-state.md) | An order tripped a feeder that a crew had been seen to close, once its gateway had lost its state | fixed |
